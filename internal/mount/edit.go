@@ -4,7 +4,6 @@ package mount
 
 import (
 	"context"
-	"fmt"
 	"syscall"
 	"time"
 
@@ -84,10 +83,7 @@ func (f *file) cutScratch(e edit, oldSize int64) error {
 	if f.scratch == nil || e.size == nil || *e.size >= oldSize {
 		return nil
 	}
-	if err := f.scratch.Truncate(*e.size); err != nil {
-		return fmt.Errorf("--scratch-dir: %w", err)
-	}
-	return nil
+	return f.scratch.Cut(*e.size)
 }
 
 // apply needs mu.

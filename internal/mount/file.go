@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,6 +11,7 @@ import (
 
 	"mayfly/internal/mount/draft"
 	"mayfly/internal/mount/remote"
+	"mayfly/internal/mount/scratch"
 )
 
 const firstEpoch = 1
@@ -48,8 +47,8 @@ type file struct {
 // session is what a file has while it is open.
 type session struct {
 	draft   *draft.Draft
-	base    *remote.Open // has the inherited bytes; nil until they are needed
-	scratch *os.File     // has the local ones; nil until there are some
+	base    *remote.Open  // has the inherited bytes; nil until they are needed
+	scratch *scratch.File // has the local ones; nil until there are some
 
 	writers                 int   // open descriptors that can write, and their mappings
 	newBytes, newAttributes bool  // since it was last published
@@ -142,10 +141,8 @@ func (f *file) revert() {
 		f.attributes = f.published.Attributes
 	}
 	f.reverted = true
-	if f.scratch != nil {
-		f.scratch.Close()
-		f.scratch = nil
-	}
+	f.scratch.Close()
+	f.scratch = nil
 	if f.base != nil && f.base.ETag != f.published.ETag {
 		f.base.Close()
 		f.base = nil
@@ -183,9 +180,7 @@ func (f *file) leave() {
 	if f.base != nil {
 		f.base.Close()
 	}
-	if f.scratch != nil {
-		f.scratch.Close()
-	}
+	f.scratch.Close()
 	f.session = nil
 }
 
@@ -213,44 +208,23 @@ func (f *file) version() remote.Version {
 	return f.published
 }
 
-// localBytes reads a scratch file, which may be nil, as if zeros followed it.
-type localBytes struct{ scratch *os.File }
-
-func (l localBytes) ReadAt(p []byte, offset int64) (n int, err error) {
-	if l.scratch != nil {
-		if n, err = l.scratch.ReadAt(p, offset); err != nil && err != io.EOF {
-			return n, err
-		}
-	}
-	clear(p[n:])
-	return len(p), nil
-}
-
 // needScratch needs changing.
 func (f *file) needScratch() error {
 	if f.scratch != nil {
 		return nil
 	}
-	scratch, err := f.tree.scratch.newFile()
+	local, err := f.tree.scratch.NewFile()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.scratch = scratch
+	f.scratch = local
 	return err
 }
 
-// writeScratch is WriteAt, except that it counts the bytes of a call that a full disk cuts short.
-func (f *file) writeScratch(p []byte, offset int64) (written int, _ error) {
+func (f *file) writeScratch(p []byte, offset int64) (int, error) {
 	if err := f.needScratch(); err != nil {
 		return 0, err
 	}
-	for written < len(p) {
-		n, err := syscall.Pwrite(int(f.scratch.Fd()), p[written:], offset+int64(written))
-		if err != nil && err != syscall.EINTR {
-			return written, fmt.Errorf("--scratch-dir: %w", err)
-		}
-		written += max(n, 0)
-	}
-	return written, nil
+	return f.scratch.WriteAt(p, offset)
 }
 
 // write may write fewer bytes than it is given, and the program then learns why from its next call. But if they come
@@ -283,7 +257,7 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, opened uint64,
 	if wanted && needsUpload {
 		u := f.startUpload(ctx)
 		for _, part := range finished {
-			u.sendEarly(part, localBytes{f.scratch})
+			u.sendEarly(part, f.scratch)
 		}
 	}
 	return n, nil

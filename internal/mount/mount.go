@@ -24,6 +24,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"mayfly/internal/mount/remote"
+	"mayfly/internal/mount/scratch"
 )
 
 const (
@@ -53,12 +54,12 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 	if err != nil {
 		return err
 	}
-	scratch, err := openScratchDir(cmp.Or(c.ScratchDir, os.TempDir()), dir)
+	scratchDir, err := scratch.OpenDir(cmp.Or(c.ScratchDir, os.TempDir()), dir)
 	if err != nil {
 		return err
 	}
-	defer scratch.close()
-	t := newTree(bucket, prefix, scratch, logger)
+	defer scratchDir.Close()
+	t := newTree(bucket, prefix, scratchDir, logger)
 	if _, err := bucket.Entries(ctx, prefix, 1); err != nil {
 		return fmt.Errorf("cannot list the bucket: %w", err)
 	}

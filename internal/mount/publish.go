@@ -150,7 +150,7 @@ func (f *file) publishBytes(ctx context.Context) error {
 			return err
 		}
 	}
-	local := localBytes{f.scratch}
+	local := f.scratch
 
 	if len(parts) == 0 || len(parts) == 1 && parts[0].State != draft.Sent {
 		if err := f.fetch(ctx, draft.Range{To: size}); err != nil {

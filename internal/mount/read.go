@@ -92,7 +92,7 @@ func (f *file) tryToRead(ctx context.Context, p []byte, offset int64, renewals *
 	f.mu.Lock()
 	p = p[:max(0, min(int64(len(p)), f.draft.Size()-offset))]
 	inherited := f.draft.Inherited(draft.Range{From: offset, To: offset + int64(len(p))})
-	local, base := localBytes{f.scratch}, f.base
+	local, base := f.scratch, f.base
 	f.mu.Unlock()
 
 	if len(inherited) == 1 && inherited[0].To-inherited[0].From == int64(len(p)) {

@@ -17,6 +17,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"mayfly/internal/mount/remote"
+	"mayfly/internal/mount/scratch"
 )
 
 const (
@@ -54,7 +55,7 @@ func (i *inode) counts() *inode { return i }
 type tree struct {
 	bucket    *remote.Bucket
 	logger    *slog.Logger
-	scratch   *scratchDir
+	scratch   *scratch.Dir
 	began     time.Time
 	names     nameLocks
 	raced     *expirable.LRU[string, struct{}]
@@ -77,9 +78,9 @@ type failedLookup struct {
 }
 
 // newTree returns a tree whose root has the id 1.
-func newTree(bucket *remote.Bucket, prefix string, scratch *scratchDir, logger *slog.Logger) *tree {
+func newTree(bucket *remote.Bucket, prefix string, dir *scratch.Dir, logger *slog.Logger) *tree {
 	t := &tree{
-		bucket: bucket, logger: logger, scratch: scratch, began: time.Now(),
+		bucket: bucket, logger: logger, scratch: dir, began: time.Now(),
 		raced: expirable.NewLRU[string, struct{}](mostRaced, nil, racedFor), partSlots: make(chan struct{}, mostPartsUnderWay),
 		writable: expirable.NewLRU[string, struct{}](mostWritable, nil, writableFor),
 		nodes:    map[uint64]node{}, folders: map[string]*folder{}, files: map[string]map[string]*file{},

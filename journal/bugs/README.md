@@ -681,3 +681,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A repeated export kept a file whose successor collided with it in MD5](export-keeps-an-md5-twin.md)
 - [A repeated backup kept a list of every blob that the last one named](second-backup-lists-every-blob.md)
 - [A tag failed a mount's append, a close hid a folder, and another server's files were misnamed](mount-tags-folders-and-other-servers.md)
+- [A mount published what its scratch disk gave back, unchecked](mounts-scratch-file-is-unchecked.md)

@@ -82,6 +82,7 @@ func TestMount(t *testing.T) {
 		{"a folder outlasts its entries", "files", foldersOutlastEntries},
 		{"a file whose hold fails is opened anew", "files", holdFails},
 		{"reads beside a truncation", "linked", readsBesideTruncation},
+		{"a damaged scratch file is not published", "files", scratchDamaged},
 		{"the scratch folder may be made anew", "files", scratchMadeAnew},
 		{"a mount unmounts only itself", "files", successor},
 		{"a killed mount leaves only published states", "files", killedMount},

@@ -3,8 +3,11 @@ package mount
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -207,6 +210,22 @@ func readsBesideTruncation(p *place) {
 		p.Errorf("the read gave %d bytes: %v", n, err)
 	}
 	p.reads(m.path("f"), data[:part])
+}
+
+func scratchDamaged(p *place) {
+	m := p.mount(p.cluster.Agents[0], "--scratch-dir", p.TempDir())
+	p.must(p.put("f", []byte("old")))
+	f := p.open(m.path("f"), os.O_WRONLY|os.O_TRUNC)
+	p.write(f, []byte("the right bytes"))
+	descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", m.process.Process.Pid))
+	p.must(err)
+	for _, path := range descriptors {
+		if target, _ := os.Readlink(path); strings.HasSuffix(target, "(deleted)") && strings.Contains(target, "mayfly-mount-") {
+			p.must(os.WriteFile(path, []byte("the wrong bytes"), 0))
+		}
+	}
+	p.fails(f.Close(), syscall.EIO)
+	p.stored("f", []byte("old"))
 }
 
 func scratchMadeAnew(p *place) {

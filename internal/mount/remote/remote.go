@@ -31,6 +31,7 @@ import (
 
 	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/mount/scratch"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 )
@@ -181,7 +182,7 @@ func judge(err error) (_ syscall.Errno, mayPass bool) {
 		return 0, false
 	case errors.Is(err, object.ErrChanged):
 		return syscall.ESTALE, false
-	case errors.Is(err, errInDoubt):
+	case errors.Is(err, errInDoubt), errors.Is(err, scratch.ErrDamaged):
 		return syscall.EIO, false
 	case !refused:
 		return syscall.EIO, !errors.Is(err, context.Canceled)

@@ -1,4 +1,4 @@
-package mount
+package scratch
 
 import (
 	"crypto/rand"
@@ -10,8 +10,8 @@ import (
 	"sync"
 )
 
-// scratchDir is --scratch-dir. It is kept open, because the mount may hide it.
-type scratchDir struct {
+// Dir is --scratch-dir. It is kept open, because the mount may hide it.
+type Dir struct {
 	path   string
 	hidden bool
 
@@ -19,20 +19,21 @@ type scratchDir struct {
 	root *os.Root
 }
 
-// openScratchDir must be called before anything is mounted on mountpoint.
-func openScratchDir(path, mountpoint string) (*scratchDir, error) {
+// OpenDir must be called before anything is mounted on mountpoint.
+func OpenDir(path, mountpoint string) (*Dir, error) {
 	root, err := os.OpenRoot(path)
 	if err != nil {
 		return nil, fmt.Errorf("--scratch-dir: %w", err)
 	}
 	within, err := filepath.Rel(resolved(mountpoint), resolved(path))
-	s := &scratchDir{path: resolved(path), hidden: err != nil || filepath.IsLocal(within), root: root}
-	trial, err := s.newFile()
+	s := &Dir{path: resolved(path), hidden: err != nil || filepath.IsLocal(within), root: root}
+	trial, err := s.NewFile()
 	if err != nil {
-		s.close()
+		s.Close()
 		return nil, err
 	}
-	return s, trial.Close()
+	trial.Close()
+	return s, nil
 }
 
 // resolved returns the absolute path of a folder, without links.
@@ -42,27 +43,27 @@ func resolved(path string) string {
 	return path
 }
 
-// newFile returns a file that has no name, so that none is left behind. If the folder has been removed, as by a cleaner
+// NewFile returns a file that has no name, so that none is left behind. If the folder has been removed, as by a cleaner
 // of /tmp, it makes that anew, or takes the one that has its path now.
-func (s *scratchDir) newFile() (*os.File, error) {
+func (s *Dir) NewFile() (*File, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	name := "mayfly-mount-" + rand.Text()
 	create := func() (*os.File, error) { return s.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600) }
-	scratch, err := create()
+	disk, err := create()
 	if errors.Is(err, fs.ErrNotExist) && !s.hidden {
 		if err = s.reopen(); err == nil {
-			scratch, err = create()
+			disk, err = create()
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--scratch-dir %s: %w", s.path, err)
 	}
 	_ = s.root.Remove(name) // it can fail only if a cleaner has been quicker
-	return scratch, nil
+	return &File{disk: disk, pages: map[int64]*[blocksOfAPage]sum{}}, nil
 }
 
-func (s *scratchDir) reopen() error {
+func (s *Dir) reopen() error {
 	if err := os.MkdirAll(s.path, 0o700); err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (s *scratchDir) reopen() error {
 	return err
 }
 
-func (s *scratchDir) close() {
+func (s *Dir) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.root.Close()
