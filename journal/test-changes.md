@@ -2532,3 +2532,14 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | `expectHas` in `internal/export` | It demanded that other bytes under an export's metadata be replaced without an error, [which was the bug](bugs/export-replaces-anothers-object.md). It now demands a refusal, and the old answer with `Overwrite` | not yet |
 | `TestAnObjectThatNoExportHasWrittenIsReplacedOnlyOnRequest` | Its mock gave every request the object's head. It now answers 404 for the origin that an export looks for beside an object. It demands the same | not yet |
 | `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` | It stays on versitygw 1.8, while the other tests [moved to 1.12](bugs/guides-server-never-syncs.md), on which it fails. It demands the same | not yet |
+## A linked copy onto itself that loses a race
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestCopyingALinkedObjectOntoItselfUndoesNoWrite` | It demanded 412 of a copy without a condition, which [is the bug](bugs/unconditional-copy-fails-beside-a-writer.md). It now demands that the copy succeeds with the other writer's bytes, and still that the key holds those | not yet |
+
+## The algorithm of an upload that a gateway has begun
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestPublishingToALinkAsksItNothingInVain` | It demanded exactly one listing for three parts, and failed when the gateway that begins an upload [needed none](bugs/linked-bucket-refuses-what-the-gateway-sends.md). Its upload is now begun at the bucket, so that it demands the same of any other gateway | not yet |

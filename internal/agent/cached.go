@@ -74,6 +74,10 @@ func (d *download) findOnDisk(place protocol.Place) onDisk {
 
 func (o onDisk) has(from, to int64) bool { return o.object.Has(o.start+from, o.start+to) }
 
+func (o onDisk) pin(ctx context.Context, length int64) bool {
+	return o.object.Pin(ctx, o.start, o.start+length)
+}
+
 func (o onDisk) noteRead(length int64) { o.object.NoteRead(o.start, o.start+length) }
 
 func (o onDisk) kept() protocol.Kept {
@@ -96,6 +100,8 @@ type diskSource struct {
 	onDisk
 	reader diskcache.Reader
 	writer *diskcache.Writer // nil until bytes have come from elsewhere
+	// unread is for a block that must have another source from its first byte, since that secures the rest.
+	unread bool
 }
 
 func (o onDisk) source() diskSource { return diskSource{onDisk: o, reader: o.object.Reader()} }
@@ -118,7 +124,7 @@ func (s *diskSource) flush() {
 }
 
 // mayUseDisk reports whether the block has had no other source yet.
-func (b *block) mayUseDisk() bool { return b.disk.writer == nil && !b.isOpen() }
+func (b *block) mayUseDisk() bool { return b.disk.writer == nil && !b.disk.unread && !b.isOpen() }
 
 func (b *block) isOnDisk() bool { return b.mayUseDisk() && b.disk.has(b.next, b.next+1) }
 

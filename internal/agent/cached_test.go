@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -222,5 +223,29 @@ func TestARevocationEndsADownloadFromTheDisk(t *testing.T) {
 	time.Sleep(2*blocks.Life + time.Second)
 	if n, err := io.Copy(io.Discard, response.Body); err == nil || n == size {
 		t.Errorf("the download went on for %d bytes (%v)", n, err)
+	}
+}
+
+func TestALinkedDownloadFromTheDiskOutlivesAnOverwriteAndOtherTasksFiles(t *testing.T) {
+	const size = 24 << 20
+	for _, asked := range []string{"bytes=0-25165823", "bytes=0-"} {
+		s := startSite(t, options{gateways: 1, cache: true, cacheSize: 32 << 20, linked: true, memory: 128 << 20})
+		old := s.tier.linked.put(size)
+		var response *http.Response
+		s.eventually("a download has begun on the disk", func() bool {
+			s.expect(s.open("GET /refs/k"), 200, old)
+			response = s.open("GET /refs/k", "Range: "+asked)
+			hit := response.Header.Get(agent.CacheHeader) == agent.CacheHit
+			if !hit {
+				response.Body.Close()
+			}
+			return hit
+		})
+		s.tier.linked.put(2 << 20)
+		other := s.putLong("/bkt/other", 30<<20)
+		for range 3 {
+			s.expect(s.open("GET /bkt/other"), 200, other)
+		}
+		s.expect(response, 206, old)
 	}
 }

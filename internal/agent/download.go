@@ -143,7 +143,8 @@ func (d *download) takeBody(found *answer, key route.Key, place protocol.Place) 
 		d.length, err = strconv.ParseInt(deferred, 10, 64)
 	}
 	body := d.newBlock(d.ctx, key, 0, d.length)
-	if deferred != "" || d.disk.kept().Serves(place, d.length, d.skims) {
+	body.disk.unread = place.MayVanish && !d.securedByDisk()
+	if deferred != "" || !body.disk.unread && d.disk.kept().Serves(place, d.length, d.skims) {
 		found.close()
 	} else {
 		body.source = found
@@ -168,7 +169,7 @@ func (d *download) enterTable() {
 
 // awaitStart returns once the client may be promised the body.
 func (d *download) awaitStart() error {
-	if d.mustBeSecured() {
+	if d.place.MayVanish && !d.securedByDisk() {
 		return d.secure()
 	}
 	return d.openFirst()

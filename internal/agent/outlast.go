@@ -6,6 +6,7 @@ package agent
 // that sends a whole body secures it first (linked/outlast.go). Under a plan no gateway has the whole, so the
 // agent does that, before its client is promised anything:
 //
+//   - A download that lies on the agent's disk pins its bytes there.
 //   - A short download waits until all its blocks are in the table, and holds them there. That costs the bucket nothing.
 //   - A long one has a gateway open a spare GET, and leaves it unread. It is finished from that if need be.
 //   - One whose client turns out slow gives up either only once a gateway has secured the rest.
@@ -32,8 +33,8 @@ const (
 	holdTime = 1500 * time.Millisecond
 )
 
-// mustBeSecured reports whether an overwrite could take bytes of the body that the disk lacks.
-func (d *download) mustBeSecured() bool { return d.place.MayVanish && !d.disk.has(0, d.length) }
+// securedByDisk reports whether the disk has the whole body, and has it keep that until the download ends.
+func (d *download) securedByDisk() bool { return d.disk.pin(d.ctx, d.length) }
 
 // secure returns once the whole body is safe from an overwrite: either the table holds all of it, or a spare GET is
 // open.

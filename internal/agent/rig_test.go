@@ -85,7 +85,8 @@ type options struct {
 	// mayKeep lets the agent keep blocks after their last reader, as gateways with a cache do.
 	mayKeep    bool
 	earlyParts bool
-	cache      bool   // gives the agents one folder on disk
+	cache      bool // gives the agents one folder on disk
+	cacheSize  bytesize.Size
 	linked     bool   // see linkedKey
 	spills     bool   // see segmentServer
 	user       string // for whom the agent acts, if not ada
@@ -129,7 +130,7 @@ func startEmptySite(t *testing.T, o options) *site {
 	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
 	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), BlockMemory: cmp.Or(o.memory/3, 512<<20), TrustLocal: o.trust, EarlyParts: o.earlyParts}
 	if o.cache {
-		config.Cache = diskcache.Flags{CacheDir: cacheDir(t), CacheSize: 1 << 30}
+		config.Cache = diskcache.Flags{CacheDir: cacheDir(t), CacheSize: cmp.Or(o.cacheSize, 1<<30)}
 	}
 	seed := &url.URL{Scheme: "http"}
 	var serverTLS *tls.Config

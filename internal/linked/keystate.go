@@ -79,6 +79,11 @@ func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, e
 	return upload.ChecksumAlgorithm, err
 }
 
+// NoteAlgorithm takes that of an upload which the bucket has just begun, and spares UploadAlgorithm its question.
+func (b *Bucket) NoteAlgorithm(key, id, algorithm string) {
+	b.algorithms.Add(uploadName(key, id), algorithm)
+}
+
 // recentUploads have their algorithms remembered, which never change. Asking took each copied part a third of its time.
 const recentUploads = 4096
 

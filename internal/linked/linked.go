@@ -129,7 +129,8 @@ type Bucket struct {
 	// namesAbsence means that the server says NoSuchKey, so a 404 without a code is somebody else's.
 	namesAbsence atomic.Bool
 
-	heads heads // see heads.go
+	rules corsRules // see cors.go
+	heads heads     // see heads.go
 	twins twin.Budget
 
 	// See turn.go.
@@ -187,6 +188,7 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 		batches: semaphore.NewWeighted(lockedAtOnce),
 	}
 	b.admitted.Store(&l)
+	b.rules.wanted = make(chan struct{}, 1)
 	b.twins.Pairs = s.config.Twins
 	b.spareTransport = newTransport(s.config.Dial)
 	b.spareTransport.DisableKeepAlives = true

@@ -26,6 +26,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -44,10 +45,14 @@ import (
 const (
 	// signatureLife is well within keylock.Silence, and longer than a bucket takes to look at a request.
 	signatureLife = 20 * time.Second
-	// maxSends is how often a change is sent while others write its key directly.
+	// maxSends is how often a change is sent while others write its key directly. One program that writes without a pause
+	// wins five races in six, so a change that is cheap to send again is given maxRaces of those.
 	maxSends = 5
+	maxRaces = 64
 	// spareTime is what the 3 s leave for the HEAD before a wait for a locked key. One that takes longer shortens the wait.
 	spareTime = 750 * time.Millisecond
+	// A change that has waited for stalePin has probably been behind another. Its condition would fail, and the whole line would wait for that.
+	stalePin = 500 * time.Millisecond
 	// deletes is the effect of every delete, whatever its conditions.
 	deletes = "delete"
 )
@@ -77,6 +82,9 @@ type change struct {
 	inDoubt   bool // a request may yet take effect
 	mayBeMade bool // a request has taken effect, or may yet
 	tooOld    bool // a try's signature had ended
+
+	// cheapRaces counts the races that it has lost, if it is small and alone.
+	cheapRaces int
 
 	// lastWasAbsent is shared by the deletes of a batch, and nil for any other change.
 	lastWasAbsent *atomic.Bool
@@ -242,7 +250,7 @@ func (c *change) lock(ctx context.Context) error {
 	lost := max(0, c.spent-spareTime)
 	hold, err := c.takeTurn(ctx, names, c.effect(), client, func(ctx context.Context, h Hold) error {
 		h.Delayed(lost)
-		return h.Await(ctx, after...)
+		return c.awaitLine(ctx, h, after)
 	})
 	if err != nil {
 		return err
@@ -252,6 +260,22 @@ func (c *change) lock(ctx context.Context) error {
 		return nil
 	}
 	return client.BeforePart(PartTry{Digest: c.body.Digest(), Size: c.body.Size, HasTwin: hold.PassedAnother()})
+}
+
+// awaitLine waits for as long as the lock lets a change whose upload is open at the bucket. A short body has not been
+// begun, so in a line that moves it waits on, until it has just time left to be sent.
+func (c *change) awaitLine(ctx context.Context, h Hold, after []string) error {
+	err := h.Await(ctx, after...)
+	deadline := c.limit.at.Load()
+	if !errors.Is(err, object.ErrBusy) || AwaitsEarlierChange(err) || c.body.Size > step || deadline == nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-leastTime-spareTime))
+	defer cancel()
+	if later := h.Await(ctx, after...); later == nil || ctx.Err() == nil {
+		return later
+	}
+	return err
 }
 
 // mayBeJoining reports whether the bucket may be at work on a Complete, which can take longer than a lock takes to lapse.
@@ -306,7 +330,7 @@ func (c *change) run(ctx context.Context) (*http.Response, error) {
 	defer release()
 	c.kept = keep(c.set.config.Spool, room, c.body, c.request.replaces())
 	defer c.kept.close()
-	for range maxSends {
+	for sends := 0; sends < maxSends+min(c.cheapRaces, maxRaces); sends++ {
 		answer, err := c.try(ctx)
 		if err != errOvertaken {
 			return answer, err
@@ -345,9 +369,13 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	body := c.body
 	body.Reader = &limitExtender{Reader: c.kept, limit: c.limit}
 	body.Vouch = sync.OnceValues(func() (string, error) {
+		asked := time.Now()
 		trailer, err := c.enter()
 		if err != nil {
 			return "", err
+		}
+		if pinned && body.Size <= step && time.Since(asked) > stalePin { // nothing has been sent yet
+			return "", errOvertaken
 		}
 		return trailer, c.leaveNotes(ctx, r.Header)
 	})
@@ -361,6 +389,9 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		c.tooOld = true
 		return nil, errOvertaken
 	case x.refusal.Status == http.StatusBadRequest && x.refusal.Code == "RequestTimeout": // S3 waits 20 s for a body's next bytes, and our clients may take longer
+		return nil, errOvertaken
+	case pinned && c.lostRace(err) && c.body.Size <= CheaplyResent && !r.completes() && c.lastWasAbsent == nil:
+		c.cheapRaces++
 		return nil, errOvertaken
 	case pinned && (x.cutOff() || c.lostRace(err)):
 		return nil, errOvertaken

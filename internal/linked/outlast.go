@@ -147,16 +147,17 @@ func (h deadlineWriter) WriteBuffers(buffers *net.Buffers) (int64, error) {
 
 // sparedStream is a download with a spare GET.
 type sparedStream struct {
-	Stream  // nil until it has been opened
-	spare   *spare.Keeper
-	release func()
-	client  io.Writer
+	Stream       // nil until it has been opened
+	spare        *spare.Keeper
+	release      func()
+	client       io.Writer
+	clientFailed bool
 }
 
 func (s *sparedStream) WriteTo(client io.Writer) (int64, error) {
 	s.client = client
 	sent, err := s.Stream.WriteTo(s)
-	if !errors.Is(err, object.ErrChanged) && !errors.Is(err, object.ErrUnavailable) { // the data path may fail before it learns of an overwrite
+	if err == nil || s.clientFailed { // the data path may fail in any way before it learns of an overwrite
 		return sent, err
 	}
 	s.Stream.Close()
@@ -173,6 +174,7 @@ func (s *sparedStream) Write(p []byte) (int, error) { return buffer.WriteOne(s, 
 func (s *sparedStream) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	n, err := buffer.Drain(s.client, buffers)
 	s.spare.Advance(n)
+	s.clientFailed = s.clientFailed || err != nil
 	return n, err
 }
 

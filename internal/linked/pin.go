@@ -105,6 +105,11 @@ func checkSizeAndDate(asked http.Header, head *http.Response) error {
 // A Complete that has met a conflict may not: AWS documents that its upload must be begun again.
 func (c *change) lostRace(err error) bool {
 	refusal, _ := errors.AsType[Refusal](err)
-	conflict := refusal.Code == "ConditionalRequestConflict" && !c.request.completes()
-	return refusal.Status == http.StatusPreconditionFailed || refusal.Code == "NoSuchKey" || conflict
+	return LostRace(err) && !(refusal.Code == "ConditionalRequestConflict" && c.request.completes())
+}
+
+// LostRace reports whether the bucket has refused a change for its condition.
+func LostRace(err error) bool {
+	refusal, _ := errors.AsType[Refusal](err)
+	return refusal.Status == http.StatusPreconditionFailed || refusal.Code == "NoSuchKey" || refusal.Code == "ConditionalRequestConflict"
 }

@@ -128,6 +128,7 @@ func (b *Bucket) remember(found Object, under *declaration) *Object {
 	found.under = under
 	found.renewAt, found.oldAt = time.Now().Add(refreshGap), time.Now().Add(oldestAnswer)
 	b.remembered.Add(found.Version.Key, &found)
+	b.rules.want()
 	return &found
 }
 

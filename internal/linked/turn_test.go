@@ -193,3 +193,33 @@ func TestAChangeWhoseHeadMetADeadConnectionTellsItsLine(t *testing.T) {
 		}
 	})
 }
+
+// crowdedHold is in a line that moves, and like keylock's gives up after 15 s of each wait.
+type crowdedHold struct {
+	watchedHold
+	front time.Time
+}
+
+func (h *crowdedHold) Await(ctx context.Context, _ ...string) error {
+	if !sleep.For(ctx, min(15*time.Second, time.Until(h.front))) {
+		return object.ErrUnavailable
+	}
+	if time.Now().Before(h.front) {
+		return object.ErrBusy
+	}
+	return nil
+}
+
+func TestASmallChangeWaitsInALineThatMovesForAsLongAsItCanStillBeSent(t *testing.T) {
+	for wait, want := range map[time.Duration]error{20 * time.Second: nil, 25 * time.Second: object.ErrBusy} {
+		synctest.Test(t, func(t *testing.T) {
+			rig := newTurnRig(t, 0, 0)
+			rig.set.config.Join = func(context.Context, []string, string, func() bool) (Hold, error) {
+				return &crowdedHold{front: time.Now().Add(wait)}, nil
+			}
+			if err := <-rig.put(patientClient()); !errors.Is(err, want) {
+				t.Errorf("with %v of changes ahead, it got %v", wait, err)
+			}
+		})
+	}
+}

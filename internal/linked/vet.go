@@ -46,6 +46,7 @@ func (b *Bucket) Watch(ctx context.Context, key, storeID string) {
 	go b.keepHandover(ctx)
 	go b.awaitVouching(ctx)
 	go b.keepRenewing(ctx)
+	go b.keepRules(ctx)
 	for ; ctx.Err() == nil; sleep.For(ctx, vetGap) {
 		if err := b.Vet(ctx, key, storeID); err != nil {
 			b.trouble.Store(&err)

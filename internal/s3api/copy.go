@@ -94,7 +94,7 @@ func (c *ownHandler) copyAfterLooking(from copied, order *object.Copy, algorithm
 		c.lostSources >= sharingTries && len(seen.Parts) == 0: // an upload in parts would get another ETag
 		v, err = c.rewrite(reading, *order, payload.Algorithm(seen.Checksum.Algorithm))
 	default:
-		v, err = c.share(seen, *order)
+		v, err = c.share(seen, *order, c.caller.Controls(from.bucket))
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
@@ -105,17 +105,17 @@ func (c *ownHandler) copyAfterLooking(from copied, order *object.Copy, algorithm
 	return v, err
 }
 
-// share copies without moving bytes. A copy that has lost its source once, and has no conditions, takes whichever version
+// share copies without moving bytes. A copy that has lost its source before, and has no conditions, takes whichever version
 // the source has at the commit, if it would have judged that alike.
-func (c *ownHandler) share(seen object.Version, order object.Copy) (object.Version, error) {
+func (c *ownHandler) share(seen object.Version, order object.Copy, controlsSource bool) (object.Version, error) {
 	if err := c.requireKeys(seen); err != nil {
 		return object.Version{}, err
 	}
 	when := c.writeCondition()
-	anyLikeIt := c.lostSources == 1 && !c.keeps() && reflect.ValueOf(order.FromIf).IsZero() && reflect.ValueOf(when).IsZero()
+	anyLikeIt := c.lostSources > 0 && !c.keeps() && reflect.ValueOf(order.FromIf).IsZero() && reflect.ValueOf(when).IsZero()
 	order.FromIf = object.Condition{Stamp: seen.Stamp}
 	if anyLikeIt {
-		order.FromIf = object.Like(&seen)
+		order.FromIf = object.Like(&seen, !controlsSource)
 	}
 	v, err := c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, when, order)
 	if anyLikeIt && errors.Is(err, object.ErrPreconditionFailed) {

@@ -194,3 +194,26 @@ func copyBesideWrites(t *testing.T, size int) error {
 	after.has("X-Amz-Meta-A: b")
 	return nil
 }
+
+func TestAnOwnersCopyOutlastsUploadsOfItsSourceWithOtherACLs(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t)
+	content := strings.Repeat("x", 30_000)
+	var uploads atomic.Int64
+	upload := func() {
+		acl := []string{"X-Amz-Grant-Read: id=bob", "X-Amz-Acl: private"}[uploads.Add(1)%2]
+		at := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "", acl, "X-Amz-Checksum-Algorithm: CRC32", "X-Amz-Checksum-Type: FULL_OBJECT").all("UploadId")
+		c.do("PUT "+at+"&partNumber=1", content, "X-Amz-Checksum-Crc32: "+crc32Of(content)).is("200")
+		c.do("POST "+at, onePart(etagOf(content))).is("200")
+	}
+	upload()
+	var replacing sync.Mutex
+	s.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
+		if _, isSegment := stripe.ParseSegmentKey(call.Key); isSegment && call.Op == "head" && replacing.TryLock() {
+			defer replacing.Unlock()
+			upload()
+		}
+		return backingtest.None
+	})
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Checksum-Algorithm: CRC32").is("200")
+}

@@ -3,17 +3,12 @@ package s3api
 // This file lets pages of other origins use a bucket, by its CORS rules. See journal/cors-and-classes.md.
 
 import (
-	"context"
 	"errors"
-	"io"
 	"net/http"
-	"net/url"
-	"sync"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/cors"
 )
@@ -23,9 +18,6 @@ const (
 	// and one that has waited strangersWait for its turn gets SlowDown.
 	strangersLookups = 4
 	strangersWait    = time.Second
-	// A gateway asks a linked bucket for its rules once in linkedRulesLife at most, and waits linkedRulesWait for them.
-	linkedRulesLife = 5 * time.Second
-	linkedRulesWait = 3 * time.Second
 )
 
 // servePreflight tells a browser whether its page may send a request. A bucket that does not exist looks like one without rules.
@@ -115,54 +107,6 @@ func (c *ownHandler) deleteCORS() error {
 	return c.setBucket(object.Settings{CORS: &[]object.CORSRule{}}, http.StatusNoContent)
 }
 
-// linkedRules are the CORS rules that a linked bucket last told.
-type linkedRules struct {
-	link *linked.Bucket
-
-	mu    sync.Mutex // held while the bucket is asked
-	asked time.Time
-	rules []object.CORSRule
-	err   error // why the bucket has never answered
-	told  bool
-}
-
-// corsRules returns the linked bucket's own. While it does not answer, the last ones hold, since a warm read may need no bucket.
 func (c *linkedHandler) corsRules() ([]object.CORSRule, error) {
-	known := &linkedRules{link: c.link}
-	if earlier, _ := c.linkedRules.LoadOrStore(c.bucketName, known); earlier.(*linkedRules).link == c.link {
-		known = earlier.(*linkedRules)
-	} else { // the name has been linked anew
-		c.linkedRules.Store(c.bucketName, known)
-	}
-	known.mu.Lock()
-	defer known.mu.Unlock()
-	if time.Since(known.asked) >= linkedRulesLife {
-		rules, err := askForCORS(context.WithoutCancel(c.ctx), c.link) // others wait for the same answer
-		known.asked = time.Now()
-		if err == nil || !known.told {
-			known.rules = rules
-			known.err = err
-			known.told = err == nil
-		}
-	}
-	return known.rules, known.err
-}
-
-// askForCORS takes a refusal for no rules: the bucket has none, or the link may not read them.
-func askForCORS(ctx context.Context, link *linked.Bucket) ([]object.CORSRule, error) {
-	ctx, cancel := context.WithTimeout(ctx, linkedRulesWait)
-	defer cancel()
-	answer, err := link.Ask(ctx, linked.Request{Method: http.MethodGet, Subresource: "cors", Query: url.Values{"cors": {""}}, Header: http.Header{}})
-	if refusal, ok := errors.AsType[linked.Refusal](err); ok && (refusal.Status < http.StatusInternalServerError || refusal.Status == http.StatusNotImplemented) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, errors.Join(object.ErrUnavailable, err)
-	}
-	defer answer.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(answer.Body, 2*cors.MaxDocument)) // a server may spell it longer than it was given
-	if err != nil {
-		return nil, errors.Join(object.ErrUnavailable, err)
-	}
-	return cors.ParseAccepted(text), nil
+	return c.link.CORS(c.ctx, cors.ParseAccepted)
 }

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 const (
@@ -135,4 +137,31 @@ func TestAPolicyMustAllowAChangeOfCORSRules(t *testing.T) {
 	reader.do("DELETE /bkt?cors", "").is("403 AccessDenied")
 	reader.do("GET /bkt?cors", "").is("200")
 	writer.do("DELETE /bkt?cors", "").is("204")
+}
+
+func TestAPageReadsAWarmObjectAtOnceInALinksOutage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newUnvettedLinkRig(t)
+		c.direct.do("PUT /refs?cors", corsDocument).is("200")
+		c.direct.do("PUT /refs/fixed/k", "x").is("200")
+		go c.links.Find("refs").Watch(t.Context(), "epochs/1", "STORE-ID")
+		time.Sleep(10 * time.Minute) // so that the prefix is in force
+		c.do("HEAD /refs/fixed/k", "").is("200")
+		time.Sleep(10 * time.Second)
+		c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+			<-r.Context().Done()
+			return true
+		})
+		var waited time.Duration
+		for range 30 {
+			began := time.Now()
+			c.do("HEAD /refs/fixed/k", "", viewer).is("200").has(allowOrigin + "*")
+			waited += time.Since(began)
+			time.Sleep(time.Second)
+		}
+		if waited > 3*time.Second {
+			t.Errorf("the page waited for %v in all", waited)
+		}
+	})
 }

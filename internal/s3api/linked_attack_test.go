@@ -208,7 +208,7 @@ func TestCopyingALinkedObjectOntoItselfUndoesNoWrite(t *testing.T) {
 		}
 		return false
 	})
-	c.do("PUT /refs/k", "", inPlace...).is("412 ConditionalRequestConflict")
+	c.do("PUT /refs/k", "", inPlace...).is("200").says("ETag: " + etagOf("new"))
 	c.direct.do("GET /refs/k", "").holds("new")
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -150,4 +151,61 @@ func TestACopyThatHasLostItsSourceOutlastsAGETWithoutALength(t *testing.T) {
 	})
 	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
 	c.do("GET /bkt/copy", "").holds("new")
+}
+
+// writeBeforePuts has another program write k just before each of the gateway's next PUTs of it.
+func (rig *linkRig) writeBeforePuts(count int64) {
+	var written atomic.Int64
+	rig.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && written.Load() < count {
+			rig.direct.do("PUT /refs/k", fmt.Sprint("theirs ", written.Add(1))).is("200")
+		}
+		return false
+	})
+}
+
+func TestALinkedCopyOntoItselfIsSentAgainAfterADirectWrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	touch := []string{"X-Amz-Copy-Source: refs/k", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-Checked: yes"}
+	c.direct.do("PUT /refs/k", "first").is("200")
+	c.writeBeforePuts(1)
+	c.do("PUT /refs/k", "", append(touch, "If-Match: "+etagOf("first"))...).is("412 PreconditionFailed")
+	c.direct.do("PUT /refs/k", "first").is("200")
+	c.writeBeforePuts(1)
+	c.do("PUT /refs/k", "", touch...).is("200")
+	c.direct.do("GET /refs/k", "").holds("theirs 1").has("X-Amz-Meta-Checked: yes")
+}
+
+func TestASmallLinkedPutOutlastsManyDirectWrites(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		c.writeBeforePuts(30)
+		c.do("PUT /refs/k", "ours").is("200")
+		c.direct.do("GET /refs/k", "").holds("ours")
+	})
+}
+
+func TestAPutThatHasWaitedInLineSendsNoStaleCondition(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		var puts atomic.Int64
+		c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				puts.Add(1)
+				time.Sleep(time.Second)
+			}
+			return false
+		})
+		var crowd sync.WaitGroup
+		for i := range 5 {
+			crowd.Go(func() { c.do("PUT /refs/k", fmt.Sprint(i)).is("200") })
+		}
+		crowd.Wait()
+		if puts.Load() != 5 {
+			t.Errorf("5 PUTs in line took %d of the bucket's", puts.Load())
+		}
+	})
 }

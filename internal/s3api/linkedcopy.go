@@ -92,9 +92,13 @@ func (c *linkedHandler) copyVersion(source *store.Reading, wanted span, order ob
 		setTags(c.passed.Header, source.Version.Tags)
 	}
 	algorithm = cmp.Or(algorithm, algorithmOf(source.Version))
-	return c.copyBytes(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
+	err := c.copyBytes(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
 		return c.link.DateOfWritten(c.ctx, c.key, answer), nil
 	})
+	if c.isOwnKey(source) && linked.LostRace(err) { // the condition is ours, and the client's are judged again with the new source
+		return object.ErrChanged
+	}
+	return err
 }
 
 // keepProperties has a copy onto itself keep the encryption, the storage class and the grants of the version that it has seen.

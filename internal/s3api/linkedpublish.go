@@ -5,6 +5,7 @@ package s3api
 // Bytes that will be stored must be the bucket's, since an instance is not trusted with what lasts (store.Intent.Stored). But the
 // bucket takes as long to send a part as the link takes to receive it, and instances take a quarter of that. So the bytes are
 // sent from memory while they are read from the bucket too, and the last one is held back until both have the same SHA-256.
+// S3 ends an upload that is silent for 20 s, so the last few bytes follow the bucket's progress, however slow that is.
 // See journal/publishing-to-a-link.md.
 
 import (
@@ -14,7 +15,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/datapath/trace"
@@ -26,6 +29,9 @@ const (
 	leastChecked = 1 << 20
 	// An object that is older than likelyInMemory might be read from the bucket twice.
 	likelyInMemory = 30 * time.Minute
+	// For each heldShare bytes that the bucket has yet to send, one of memory's is held back. The wait for more is in steps of heldStep.
+	heldShare = 256
+	heldStep  = time.Second
 )
 
 var errMemoryDiffers = errors.New("memory's bytes of a copy's source are not the bucket's")
@@ -34,6 +40,9 @@ var errMemoryDiffers = errors.New("memory's bytes of a copy's source are not the
 type checkedSource struct {
 	memory store.Stream
 	left   int64
+	// unread is how many bytes the bucket has yet to send, and ended is closed once it will send no more.
+	unread atomic.Int64
+	ended  chan struct{}
 	sum    hash.Hash
 	// stored waits for the hash of the bucket's bytes.
 	stored  func() ([]byte, error)
@@ -51,15 +60,18 @@ func (c *linkedHandler) openChecked(source *store.Reading, wanted span) (*checke
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(trace.NewContext(c.ctx, nil)) // the request's trace is for one goroutine
-	s := &checkedSource{left: wanted.length, sum: sha256.New()}
+	s := &checkedSource{left: wanted.length, sum: sha256.New(), ended: make(chan struct{})}
+	s.unread.Store(wanted.length)
 	s.stored = sync.OnceValues(func() ([]byte, error) {
+		defer close(s.ended)
+		defer s.unread.Store(0)
 		stream, err := c.openForWrite(ctx, source.Again(), wanted, store.Intent{Stored: true, Unsent: true})
 		if err != nil {
 			return nil, err
 		}
 		defer stream.Close()
 		sum := sha256.New()
-		_, err = stream.WriteTo(sum)
+		_, err = stream.WriteTo(countingDown{sum, &s.unread})
 		return sum.Sum(nil), err
 	})
 	go s.stored()
@@ -75,9 +87,32 @@ func (c *linkedHandler) openChecked(source *store.Reading, wanted span) (*checke
 	return s, nil
 }
 
+type countingDown struct {
+	io.Writer
+	left *atomic.Int64
+}
+
+func (w countingDown) Write(p []byte) (int, error) {
+	w.left.Add(-int64(len(p)))
+	return w.Writer.Write(p)
+}
+
+// awaitRoom returns how many bytes before the last may be given now. There must be some such.
+func (s *checkedSource) awaitRoom() int64 {
+	for {
+		if room := s.left - 1 - s.unread.Load()/heldShare; room > 0 {
+			return room
+		}
+		select {
+		case <-s.ended:
+		case <-time.After(heldStep):
+		}
+	}
+}
+
 func (s *checkedSource) Read(p []byte) (int, error) {
 	if s.left > 1 {
-		p = p[:min(int64(len(p)), s.left-1)]
+		p = p[:min(int64(len(p)), s.awaitRoom())]
 	}
 	n, err := s.memory.Read(p)
 	s.sum.Write(p[:n])

@@ -130,8 +130,8 @@ func (c *linkedHandler) passObject(r route, onlyShort bool) error {
 	}
 	c.tellID(v.ID)
 	c.relayHead(answer)
-	if c.r.Method == http.MethodHead || c.query.Has("partNumber") || !c.overtake(answer, found, first) {
-		breakOff(c.relayBody(answer.Body))
+	if c.r.Method == http.MethodGet {
+		passedDownload{c, answer, found, first}.send()
 	}
 	return nil
 }

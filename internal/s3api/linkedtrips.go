@@ -14,13 +14,9 @@ package s3api
 
 import (
 	"errors"
-	"io"
-	"net/http"
 	"sync"
 
-	datapath "mayfly/internal/datapath/reading"
 	"mayfly/internal/linked"
-	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/store"
 )
@@ -34,9 +30,6 @@ const (
 	firstRanges = 12
 	// mostGuessed bytes are fetched on a guess.
 	mostGuessed = 32 << 20
-	// A client that has taken readsOn is reading on, since the sockets on its way, an agent's included, hold less.
-	// The bucket's GET sends it headStart more, which takes about as long as the data path needs to begin.
-	readsOn, headStart = 16 << 20, 8 << 20
 )
 
 var errNotShort = errors.New("the object is better read through the data path")
@@ -47,18 +40,24 @@ func (c *linkedHandler) getObject(r route) error {
 		return c.read(r, c.sendObject)
 	}
 	guess, unseen := c.link.Guess(c.ctx, c.key, c.firstReads())
-	if c.isLongSkim(guess) {
-		return c.passObject(r, false)
-	}
-	if guess != nil {
-		c.fetchOnAGuess(guess)
-	}
-	if unseen {
-		if err := c.passObject(r, true); err != errNotShort {
+	if unseen || c.isLongSkim(guess) {
+		if err := c.passToSaveATrip(r, unseen); err != errNotShort {
 			return err
 		}
+	} else if guess != nil {
+		c.fetchOnAGuess(guess)
 	}
 	return c.read(r, c.sendObject)
+}
+
+// passToSaveATrip is passObject for a read that the data path could serve too. Such reads get half of the places at most,
+// since a slow client keeps its own for as long as it likes, and writes and listings have no other way.
+func (c *linkedHandler) passToSaveATrip(r route, onlyShort bool) error {
+	if !c.optionalPasses.TryAcquire(1) {
+		return errNotShort
+	}
+	defer c.optionalPasses.Release(1)
+	return c.passObject(r, onlyShort)
 }
 
 // longestPassed is the most that a first read may be long, and be passed on.
@@ -134,41 +133,4 @@ func (c *linkedHandler) prepareForTheNext(passed, lasting *linked.Object, part s
 	case lasting == nil && part.length > shortBesideDisk && c.link.Sighted(passed) == nil:
 		c.link.LookSoon(c.key)
 	}
-}
-
-// overtake relays the start of a long answer, whose bytes begin at first. If the client reads on, and the data path can secure
-// the rest of that version, the rest comes from there. It reports whether it did.
-func (c *linkedHandler) overtake(answer *http.Response, passed *linked.Object, first int64) bool {
-	const lead = readsOn + headStart
-	if answer.ContentLength < lead+headStart || passed.Young || passed.MaybeYoung {
-		return false
-	}
-	breakOff(c.relayBody(io.LimitReader(answer.Body, readsOn)))
-	found := c.link.Sighted(passed)
-	if found == nil {
-		return false
-	}
-	found.Version.Attributes = found.Version.WithEncryption(object.Encryption{Algorithm: passed.Header.Get(object.EncryptionHeader)})
-	reading := c.source.readingOf(found, found.Version)
-	defer reading.Close()
-	if !c.link.Immutable(c.key) {
-		outlastOverwrite(reading, c.link, found.Origin)
-	}
-	rest := span{offset: first + lead, length: answer.ContentLength - lead}
-	var relayed sync.WaitGroup
-	var relayErr error
-	relayed.Go(func() { relayErr = c.relayBody(io.LimitReader(answer.Body, headStart)) })
-	stream, err := c.openForClient(reading, rest.offset, rest.length, datapath.DirectIntent(found.Version.Size, rest.length, false))
-	relayed.Wait()
-	if err == nil {
-		defer stream.Close()
-	}
-	if breakOff(relayErr); err != nil {
-		return false
-	}
-	answer.Body.Close()
-	c.releasePlaces()
-	defer func() { c.served.BytesOut += lead }()
-	c.sendBody(stream, rest.length, func() error { return c.source.checkKMS(found.Version, rest) })
-	return true
 }

@@ -48,6 +48,7 @@ func (c *linkedHandler) createUpload() error {
 		ID string `xml:"UploadId"`
 	}
 	if xml.Unmarshal(document, &upload) == nil {
+		c.link.NoteAlgorithm(c.key, upload.ID, c.header("X-Amz-Checksum-Algorithm"))
 		if err := c.uploadNotes(upload.ID).Begin(c.ctx, held); err != nil {
 			return err
 		}

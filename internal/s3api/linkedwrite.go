@@ -83,11 +83,13 @@ func (c *linkedHandler) passBody(client linked.Client) (*http.Response, error) {
 // sendBytes has the bucket store bytes, if they keep the promise and the client still waits.
 func (c *linkedHandler) sendBytes(request linked.Request, promise payload.Promise, from io.Reader, client linked.Client) (*http.Response, error) {
 	c.served.BytesStored = promise.Size
-	unchecked := promise.Size > 0 && promise.Algorithm == "" && promise.SHA256() == "" && request.Header.Get("Content-Md5") == ""
-	// Without one, the bucket could not tell a body that was damaged. If this is a part of an upload that was begun
-	// with another algorithm, S3 refuses it, as it would refuse the client's own part without a checksum.
+	unchecked := promise.Algorithm == "" && promise.SHA256() == "" && request.Header.Get("Content-Md5") == ""
+	// Without one, the bucket could not tell a body that was damaged. One with a default retention refuses even an empty body.
 	if unchecked {
-		promise.Algorithm = payload.CRC32
+		var err error
+		if promise.Algorithm, err = c.algorithmToAdd(request); err != nil {
+			return nil, err
+		}
 	}
 	received := promise.Open(from)
 	received.Share(c.hashing, c.hashLanes, fair.UserOf(c.ctx))
@@ -113,6 +115,14 @@ func (c *linkedHandler) sendBytes(request linked.Request, promise payload.Promis
 		answer.Header.Del("X-Amz-Checksum-Type")
 	}
 	return answer, err
+}
+
+// algorithmToAdd is that of the checksum for a body that has none. A part can have no other than its upload's.
+func (c *linkedHandler) algorithmToAdd(request linked.Request) (algorithm payload.Algorithm, err error) {
+	if request.Query.Has("uploadId") {
+		algorithm, err = c.algorithmOfUpload()
+	}
+	return cmp.Or(algorithm, payload.CRC32), err
 }
 
 // client is the caller, as one who may give a change up. An agent closes its connection before it answers a write with an error.

@@ -195,9 +195,9 @@ type Server struct {
 	scans     sharedScans
 
 	// For linked buckets.
-	linkedHeaders linkedHeaders
-	passing       *semaphore.Weighted // requests being passed on
-	linkedRules   sync.Map            // of *linkedRules, by the link's name
+	linkedHeaders  linkedHeaders
+	passing        *semaphore.Weighted // requests being passed on
+	optionalPasses *semaphore.Weighted // those of them that the data path could serve instead
 
 	// For agents.
 	demand demand
@@ -244,8 +244,9 @@ func New(config Config) (*Server, error) {
 
 		strangersLookups: make(chan struct{}, strangersLookups),
 
-		linkedHeaders: newLinkedHeaders(),
-		passing:       semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace),
+		linkedHeaders:  newLinkedHeaders(),
+		passing:        semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace),
+		optionalPasses: semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace / 2),
 	}
 	s.exchanges = commons{
 		stallLimit: config.StallLimit,

@@ -100,7 +100,7 @@ func (k *Keeper) replace(get GET, at int64) {
 	k.get, k.at = get, at
 }
 
-// tend keeps the GET fresh. Once no new one can be had, it reads the last in step with the download, to keep that open.
+// tend keeps the GET fresh. While no new one can be had, it reads the last in step with the download, to keep that open.
 func (k *Keeper) tend(ctx, gets context.Context) {
 	for opened := time.Now(); sleep.For(ctx, checkEvery); {
 		lost := k.get.Lost != nil && k.get.Lost()
@@ -113,6 +113,8 @@ func (k *Keeper) tend(ctx, gets context.Context) {
 		}
 		if err == nil {
 			opened = time.Now()
+		} else if time.Since(opened) > 2*life { // the version may go before the bucket takes a new GET
+			_ = k.catchUp() // Rest reports a GET that has broken
 		}
 	}
 	for ctx.Err() == nil && k.catchUp() == nil {

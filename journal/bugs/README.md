@@ -23,9 +23,12 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A guest's download ended if another guest lost the object just before it was replaced](another-guests-loss-ends-a-download.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
+- [PUTs of one linked key were refused in a crowd, and beside a direct writer](crowd-on-one-linked-key-is-refused.md)
 - [The time of a download hid an overwrite of that second](download-time-hides-a-write-of-its-second.md)
 - [Batches that had been given up kept the leader's queue full](given-up-batches-fill-the-queue.md)
 - [A Complete that was held up undid a later call, if its client's clock was behind](late-complete-of-a-slow-clock.md)
+- [A linked bucket refused three writes for the way in which the gateway sent them](linked-bucket-refuses-what-the-gateway-sends.md)
+- [An overwrite broke a linked download in five ways, and a short outage a warm one](linked-download-is-secured-in-many-ways.md)
 - [A lost early part was reported once, to whoever asked](lost-early-parts-are-reported-once.md)
 - [A guest's ticket outlived its revocation after a rename, and an edit in place revived one](guest-ticket-outlives-a-rename.md)
 - [Lists of ETags in a DeleteObjects took a gateway past its memory limit](lists-of-etags-in-a-batch-fill-memory.md)
@@ -38,6 +41,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
 - [An export passed over an entry that had only its copy, and exited with 0](export-passes-over-a-lone-copy.md)
 - [Paused tasks, and a linked key's first read, kept reads at a full gateway](reads-that-could-not-spill.md)
+- [In a link's outage, pages' warm reads got 503 or stalled](pages-wait-for-a-links-cors-rules.md)
 - [A copy that 505ead59 had refused puts its sound target in doubt at a rebuild](refused-copy-is-doubted-at-an-upgrade.md)
 - [Opening a backup could erase the only copy of its objects](opened-backup-expires-its-objects.md)
 - [Commands erased or overwrote files and objects that they had not made](commands-erase-what-they-did-not-make.md)
@@ -400,6 +404,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A model of the write gate fails by chance](model-forbids-the-gates-overdraft.md)
 - [`s3cmd cp`, `mv` and `sync` out of a linked bucket reported a failure](s3cmd-copy-from-a-link-fails.md)
 - [Slow uploads were dropped, and idle connections shut a gateway](slow-uploads-and-idle-connections.md)
+- [Slow readers shut everybody out of linked buckets](slow-readers-take-all-places-of-links.md)
 - [A test of linked writes failed by chance](stand-in-judges-a-links-dates.md)
 - [A modest writer gets SlowDown beside a flood](modest-writer-refused-beside-a-flood.md)
 - [After a move to a bucket that encrypts otherwise, objects claimed their old encryption](move-keeps-a-claim-of-encryption.md)
@@ -461,6 +466,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The programs of `make peak` and `make crowd` no longer built](slow-motion-does-not-build.md)
 - [A call that boto3 had given up passed for one with a slow clock, and undid a later call](steady-lag-passes-for-a-slow-clock.md)
 - [Instances that were silent during an eviction brought the object back](strays-bring-an-evicted-object-back.md)
+- [A copy without a condition failed while its source was being written](unconditional-copy-fails-beside-a-writer.md)
 - [A presigned URL for ten bytes gave the whole object](unsigned-header-lifts-a-signed-one.md)
 - [A sync never sent an edit that was made during its file's upload in parts](upload-is-dated-by-its-complete.md)
 - [A client could not tell two versions with equal bytes apart](versions-had-no-id.md)

@@ -2,6 +2,7 @@ package diskcache
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -420,4 +421,28 @@ func TestAFolderThatCannotBeUsedIsRefused(t *testing.T) {
 			t.Errorf("%+v gave %v", flags, err)
 		}
 	}
+}
+
+func TestPinnedBytesMakeNoRoomUntilTheirDownloadEnds(t *testing.T) {
+	onMachine(t, 32*mib, func(m *machine) {
+		pinned, others := newFile(1, 10*mib), []file{newFile(2, 20*mib), newFile(3, 20*mib)}
+		m.read(pinned)
+		object := m.Object(pinned.Name, Use{})
+		download, end := context.WithCancel(m.t.Context())
+		defer end()
+		if object.Pin(download, 0, 10*mib+1) || !object.Pin(download, 0, 10*mib) {
+			m.t.Fatal("only bytes that are all there can be pinned")
+		}
+		m.read(others[0])
+		m.read(others[1])
+		if !object.Has(0, 10*mib) {
+			m.t.Error("pinned bytes have made room")
+		}
+		end()
+		synctest.Wait()
+		m.read(newFile(4, 30*mib))
+		if object.Has(0, 1) {
+			m.t.Error("they stay pinned")
+		}
+	})
 }

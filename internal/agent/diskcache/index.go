@@ -28,6 +28,7 @@ type run struct {
 	marked       time.Time // when its file was last told of a read
 
 	place   *list.Element // nil once it has been dropped
+	pins    int           // of downloads that have no other source for it
 	writes  int           // that are under way
 	written chan struct{} // closed when those have ended
 }
@@ -146,7 +147,7 @@ func (x *index) makeRoom(bytes int64, wanted *run, lastRead, now time.Time) bool
 
 func oldest(line *list.List, but *run) *run {
 	for e := line.Front(); e != nil; e = e.Next() {
-		if r := e.Value.(*run); r != but {
+		if r := e.Value.(*run); r != but && r.pins == 0 {
 			return r
 		}
 	}

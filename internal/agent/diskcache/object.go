@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"slices"
 	"time"
 
 	"mayfly/internal/base/owntime"
@@ -60,6 +61,27 @@ func (o *Object) reach(from, enough int64) int64 {
 		return runs[len(runs)-1].end()
 	}
 	return from
+}
+
+// Pin keeps the bytes [from, to) from making room for others until ctx ends. It reports false unless the cache holds them all.
+func (o *Object) Pin(ctx context.Context, from, to int64) (pinned bool) {
+	if o == nil || o.cache.reading.off.Load() {
+		return false
+	}
+	var runs []*run
+	count := func(change int) {
+		for _, r := range runs {
+			r.pins += change
+		}
+	}
+	o.cache.change(func(x *index) {
+		runs = slices.Clone(x.cover(o.name, from, to))
+		if pinned = len(runs) > 0 && runs[len(runs)-1].end() >= to; pinned {
+			count(+1)
+			context.AfterFunc(ctx, func() { o.cache.change(func(*index) { count(-1) }) })
+		}
+	})
+	return pinned
 }
 
 // NoteRead counts the bytes [from, to) as read, before they are. So they will be the last to make room.
