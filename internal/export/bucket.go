@@ -111,13 +111,13 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	old, isKnown := from.version(aws.ToInt64(found.ContentLength))
-	isOutdated := isKnown && !from.names(v)
+	isOutdated := from.isKnown() && !from.names(v)
+	holds := func(v object.Version) bool { return b.holds(ctx, key, found, v) }
 	switch {
 	case b.Overwrite:
-		return from.names(v) && b.holds(ctx, key, found, v), ctx.Err()
-	case isOutdated && b.holds(ctx, key, found, old):
-	case !isKnown && lacksMetadata(found, v), !b.holds(ctx, key, found, v):
+		return from.names(v) && holds(v), ctx.Err()
+	case isOutdated && slices.ContainsFunc(from.versions(aws.ToInt64(found.ContentLength)), holds):
+	case !from.isKnown() && lacksMetadata(found, v), !holds(v):
 		return false, cmp.Or(ctx.Err(), errOccupied)
 	case !isOutdated:
 		return true, nil

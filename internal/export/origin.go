@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -54,30 +55,54 @@ func (o origin) names(v object.Version) bool {
 	return strings.HasPrefix(string(o)+" ", string(originOf(v))+" ")
 }
 
-// version returns what it says of the bytes of an object that has that size now, or false if it cannot describe them.
-func (o origin) version(size int64) (v object.Version, _ bool) {
+// isKnown reports whether it has the form of an origin.
+func (o origin) isKnown() bool { return len(strings.Fields(string(o))) >= 3 }
+
+// versions returns each that a known origin can mean, for an object that has that size now.
+func (o origin) versions(size int64) []object.Version {
 	fields := strings.Fields(string(o))
-	if len(fields) < 3 {
-		return v, false
-	}
-	v.ETag = fields[1]
+	v := object.Version{Digest: object.Digest{ETag: fields[1]}}
 	if len(fields) == 3 {
 		v.Size = size
-		return v, true
+		return inUsualParts(v)
 	}
 	for _, run := range fields[3:] {
 		before, after, _ := strings.Cut(run, "x")
 		count, badCount := strconv.Atoi(before)
 		each, badSize := strconv.ParseInt(after, 10, 64)
 		if badCount != nil || badSize != nil || count > object.MaxParts-len(v.Parts) {
-			return v, false
+			return nil
 		}
 		for range count {
 			v.Parts = append(v.Parts, object.Part{Size: each})
 			v.Size += each
 		}
 	}
-	return v, true
+	return []object.Version{v}
+}
+
+// inUsualParts gives a version the sizes of parts that clients usually choose, as far as they fit the number in its ETag.
+// A wrong guess cannot pass, since the bytes would then not have that ETag.
+func inUsualParts(v object.Version) (guesses []object.Version) {
+	const mib = 1 << 20
+	_, suffix, inParts := strings.Cut(v.ETag, "-")
+	count, _ := strconv.ParseInt(suffix, 10, 64)
+	if !inParts || count < 1 || count > object.MaxParts {
+		return []object.Version{v}
+	}
+	sizes := []int64{((v.Size-1)/count/mib + 1) * mib} // the least whole number of MiB
+	for _, usual := range []int64{5, 8, 10, 15, 16, 25, 32, 50, 64, 100, 128, 256, 512} {
+		if count > 1 && usual*mib > sizes[0] {
+			sizes = append(sizes, usual*mib)
+		}
+	}
+	for _, each := range sizes {
+		if last := v.Size - (count-1)*each; last >= 0 {
+			v.Parts = append(slices.Repeat([]object.Part{{Size: each}}, int(count-1)), object.Part{Size: last})
+			guesses = append(guesses, v)
+		}
+	}
+	return guesses
 }
 
 // metadataOf returns what to give a version's object, and whether its origin is in that.

@@ -139,7 +139,7 @@ func (d *destination) expect(step string, s sample, meanwhile func(), wantWritte
 	defer d.mu.Unlock()
 	got := d.objects["k"]
 	if written != wantWritten || !errors.Is(err, want) || string(got.data) != data || written && got.header.Get("X-Amz-Meta-Note") != s.Metadata["note"] {
-		d.t.Errorf("%s: written is %v, with %v, and the key holds %q, or other metadata", step, written, err, got.data)
+		d.t.Errorf("%s: written is %v, with %v, and the key holds %.20q, or other metadata", step, written, err, got.data)
 	}
 }
 
@@ -193,4 +193,21 @@ func TestAnExportToABucketSparesWhatIsWrittenMeanwhile(t *testing.T) {
 		d.Overwrite = false
 		d.expect("its own object", version(2, "a", "second"), func() { d.edit("theirs") }, false, errOccupied, "theirs")
 	})
+}
+
+func TestAnOriginWithoutSizesStillTellsAnExportsObjectFromAnEdit(t *testing.T) {
+	for _, parts := range [][]string{{"one part"}, {strings.Repeat("a", 8<<20), "end"}} {
+		d, old := newDestination(t), sampleOf(1, "a", parts...)
+		if len(parts) == 1 {
+			sum := md5.Sum([]byte(parts[0]))
+			old.ETag = fmt.Sprintf("%x-1", md5.Sum(sum[:]))
+		}
+		old.Parts = nil // as release 62376a93 wrote it
+		data := strings.Join(parts, "")
+		d.objects["k"] = held{header: http.Header{"X-Amz-Meta-Mayfly-Origin": {string(originOf(old.Version))}}}
+		d.edit("X" + data[1:])
+		d.expect("an edit", sampleOf(2, "a", "second"), nothing, false, errOccupied, "X"+data[1:])
+		d.edit(data)
+		d.expect("its own object", sampleOf(2, "a", "second"), nothing, true, nil, "second")
+	}
 }

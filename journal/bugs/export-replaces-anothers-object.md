@@ -14,6 +14,6 @@ Each write has `If-None-Match: *`, or `If-Match` with the ETag that was judged. 
 A tag could have held the origin, but an object may have all ten. A small object beside every exported one would have spared all downloads, and doubled the requests and the keys.
 
 **Cost.** An object whose ETag proves nothing, since it is under KMS or in other parts, is downloaded before it is replaced. An object without an origin costs one more GET.
-Origins of 62376a93 lack the sizes, so some of its objects need `--overwrite` once. A server that ignores conditions leaves the second case open, and no request could close it there.
+Origins of 62376a93 lack the sizes. The first form of this fix therefore disowned every upload in parts that that release had exported, as a tester of the fix showed. It now tries the sizes that clients usually choose, so only uneven or unusual ones need `--overwrite` once. A server that ignores conditions leaves the second case open, and no request could close it there.
 
-**Tests.** `TestAnExportToABucketBringsItsOwnObjectsUpToDate`, `TestAnExportToABucketSparesAnEditThatKeptItsMetadata` and `TestAnExportToABucketSparesWhatIsWrittenMeanwhile`.
+**Tests.** `TestAnOriginWithoutSizesStillTellsAnExportsObjectFromAnEdit`, `TestAnExportToABucketBringsItsOwnObjectsUpToDate`, `TestAnExportToABucketSparesAnEditThatKeptItsMetadata` and `TestAnExportToABucketSparesWhatIsWrittenMeanwhile`.
