@@ -236,7 +236,7 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	if a.config.EarlyParts && request.part.Upload != "" {
+	if request.part.Upload != "" {
 		a.serveUpload(w, r, request)
 	} else {
 		a.forward(w, r, request)

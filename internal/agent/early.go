@@ -54,17 +54,18 @@ func (a *Agent) mayLackParts(id string) bool {
 	return isOwn && !a.uploader.KnowsAllOf(id)
 }
 
-// serveUpload serves a request that names a multipart upload, if parts are answered early.
+// serveUpload serves a request that names a multipart upload. An agent that answers no part early still waits for those of
+// its predecessor.
 func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request request) {
 	var err error
 	switch id := request.part.Upload; {
 	case r.Method == http.MethodDelete: // the gateways refuse any parts that are left
 		a.forward(w, r, request)
-	case r.Method == http.MethodPut && request.part.Number > 0:
+	case a.config.EarlyParts && r.Method == http.MethodPut && request.part.Number > 0:
 		err = a.uploader.Send(r.Context(), request.part, func(ctx context.Context, sending *uploader.Sending) error {
 			return a.writePart(w, r.WithContext(ctx), request, sending)
 		})
-	case r.Method == http.MethodGet && a.mayLackParts(id):
+	case a.config.EarlyParts && r.Method == http.MethodGet && a.mayLackParts(id):
 		ignoreBody(w, r, func() { refuse(w, r, http.StatusBadRequest, "InvalidPart", begunElsewhere) })
 	default:
 		err = a.uploader.Settle(r.Context(), id)

@@ -283,6 +283,12 @@ func TestAStoppingAgentStoresItsEarlyParts(t *testing.T) {
 }
 
 func TestASuccessorHoldsACompleteBackWhileTheOldAgentStoresItsPart(t *testing.T) {
+	for _, answersEarly := range []bool{true, false} {
+		t.Run(fmt.Sprint("the successor answers early: ", answersEarly), func(t *testing.T) { completeAtASuccessor(t, answersEarly) })
+	}
+}
+
+func completeAtASuccessor(t *testing.T, answersEarly bool) {
 	s := newEarlySite(t, options{gateways: 1})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -302,6 +308,7 @@ func TestASuccessorHoldsACompleteBackWhileTheOldAgentStoresItsPart(t *testing.T)
 	data, end := random(200_000), s.holdNextBody(stored)
 	old.part(1, data).isEarly(true)
 	stop()
+	s.config.EarlyParts = answersEarly
 	successor, _ := start(t.Context(), address)
 	time.AfterFunc(momentToOvertake, func() { end(object.ErrUnavailable) })
 	successor.complete(data).is(200)

@@ -19,6 +19,8 @@ Four smaller faults of early parts were mended with it.
 
 The access log still has 503 for a try that failed after its client was told 200, since a gateway cannot know what its agent answered. That line now has its own id in `answered_as`.
 
+A tester of this fix found that a successor without `--early-parts` did not wait. Now every agent does.
+
 **A wrong guess.** The first successor asked again if the old agent had not begun to drain. But an idle agent then closed its port between the two requests, and the successor never learnt of it.
 
 **Cost.** htslib loses the gain of early parts: an upload of 10 to 64 MB took 0.38 s with them, and 0.93 s without. A stopping agent gives its parts 30 s, where a slow download could stretch that to 90. An agent that is cut off for more than 2,048 entries of the log, about 40 s in a busy store, can no longer learn what became of a part, and reports it as lost.

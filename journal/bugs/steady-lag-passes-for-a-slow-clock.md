@@ -13,7 +13,7 @@
 | client | before | now |
 | --- | --- | --- |
 | botocore and the Go SDK | one 503 for each connection | one 503 for each such write, which takes 2 s for the Go SDK |
-| any other, or behind a proxy that replaces `Date` | one 503 for each connection, or three for each call | refused until its date has passed the other write's. Four attempts cover a clock that is 6 s behind. If the other client never stops writing that object, it is never served |
+| any other, botocore without a read timeout, or behind a proxy that replaces `Date` | one 503 for each connection, or three for each call | refused until its date has passed the other write's. Four attempts cover a clock that is 6 s behind. If the other client never stops writing that object, it is never served |
 
 The header `Mayfly-Lag` is gone, and `Mayfly-Late` is new. Either side ignores the one that it does not know.
 
