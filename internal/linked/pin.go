@@ -8,8 +8,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"mayfly/internal/object"
 )
@@ -19,8 +21,11 @@ var errNoSuchKey = Refusal{http.StatusNotFound, "NoSuchKey", "The specified key 
 // pin adds our condition to h, unless the client has given one as narrow, or the change replaces no version.
 func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error) {
 	match := strings.Join(h.Values("If-Match"), ",")
-	if !c.request.replaces() || h.Get("If-None-Match") != "" || match != "" && match != object.Any {
+	if !c.request.replaces() || h.Get("If-None-Match") != "" {
 		return false, nil
+	}
+	if match != "" && match != object.Any {
+		return false, c.checkBesideETag(ctx, h)
 	}
 	if c.request.LikelyAbsent && match == "" {
 		c.request.LikelyAbsent = false
@@ -36,6 +41,9 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		head = c.headInBatch
 	}
 	answer, err := head(ctx, Request{Method: http.MethodHead, Key: c.request.Key, forChange: true})
+	if statusOf(err) == http.StatusBadRequest {
+		answer, err = c.headByListing(ctx, err)
+	}
 	switch {
 	case statusOf(err) == http.StatusNotFound && (isDelete || match == ""):
 		h.Set("If-None-Match", object.Any)
@@ -46,7 +54,7 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		return false, err
 	}
 	defer answer.Body.Close()
-	if err := cmp.Or(c.checkID(answer), checkSizeAndDate(h, answer)); err != nil { // or the bucket's refusal would pass for that of our own condition
+	if err := cmp.Or(c.checkID(answer), checkSizeAndDate(h, answer, false)); err != nil { // or the bucket's refusal would pass for that of our own condition
 		return false, err
 	}
 	etag := answer.Header.Get("ETag")
@@ -87,15 +95,59 @@ func (r Request) checkCondition(present *http.Response) error {
 	return nil
 }
 
-// checkSizeAndDate judges the conditions that DeleteHeader has spelt, for a delete that names no ETag.
-func checkSizeAndDate(asked http.Header, head *http.Response) error {
+// checkBesideETag judges the size and the date of a delete that names an ETag too, since a server may then ignore them.
+func (c *change) checkBesideETag(ctx context.Context, asked http.Header) error {
+	if asked.Get("X-Amz-If-Match-Size") == "" && asked.Get("X-Amz-If-Match-Last-Modified-Time") == "" {
+		return nil
+	}
+	present, err := c.presentHead(ctx)
+	if present == nil {
+		return err
+	}
+	return checkSizeAndDate(asked, present, true)
+}
+
+// headByListing stands in for a HEAD that has been refused with 400, as S3 does for an object under a customer's key. Such
+// an object can be replaced or deleted without that key.
+func (c *change) headByListing(ctx context.Context, refusal error) (*http.Response, error) {
+	var listing struct {
+		Contents []struct {
+			Key, ETag    string
+			Size         int64
+			LastModified time.Time
+		}
+		EncodingType string
+	}
+	key := c.request.Key
+	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {key}, "max-keys": {"1"}}
+	err := c.decodeAnswer(ctx, c.ask, Request{Method: http.MethodGet, Query: query, forChange: true}, &listing)
+	if err != nil && statusOf(err) == 0 {
+		return nil, err
+	}
+	if len(listing.Contents) == 0 {
+		return nil, refusal
+	}
+	listed := listing.Contents[0]
+	if listing.EncodingType == "url" {
+		listed.Key, _ = url.QueryUnescape(listed.Key) // one that is malformed is not the key
+	}
+	if listed.Key != key {
+		return nil, refusal
+	}
+	h := http.Header{"Etag": {listed.ETag}, "Last-Modified": {listed.LastModified.UTC().Format(http.TimeFormat)}}
+	return &http.Response{Header: h, ContentLength: listed.Size, Body: http.NoBody}, nil
+}
+
+// checkSizeAndDate judges the conditions that DeleteHeader has spelt. Only beside an ETag can a date say which version is meant.
+func checkSizeAndDate(asked http.Header, head *http.Response, namesETag bool) error {
 	size := asked.Get("X-Amz-If-Match-Size")
 	date, err := http.ParseTime(asked.Get("X-Amz-If-Match-Last-Modified-Time"))
 	byDate := err == nil
-	if size != "" && size != strconv.FormatInt(head.ContentLength, 10) || byDate && date.Before(dateOf(head.Header)) {
+	otherDate := byDate && (date.Before(dateOf(head.Header)) || namesETag && date.After(dateOf(head.Header)))
+	if size != "" && size != strconv.FormatInt(head.ContentLength, 10) || otherDate {
 		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
 	}
-	if byDate {
+	if byDate && !namesETag {
 		return errDateUncertain
 	}
 	return nil

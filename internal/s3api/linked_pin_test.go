@@ -152,3 +152,44 @@ func TestAStarInQuotesOrInAListIsJudgedAsInAnOwnBucket(t *testing.T) {
 		c.do("DELETE "+key, "", `If-Match: "x", "*"`).is("204")
 	}
 }
+
+func TestALinkedDeletesSizeAndDateAreJudgedBesideItsETag(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/a", "12345").is("200")
+	date := c.do("HEAD /refs/a", "").header.Get("Last-Modified")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // as a server that looks only at the ETag
+		if r.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusNoContent)
+		}
+		return r.Method == http.MethodDelete
+	})
+	match := "If-Match: " + etagOf("12345")
+	c.do("DELETE /refs/a", "", match, "X-Amz-If-Match-Size: 4").is("412 PreconditionFailed")
+	c.do("DELETE /refs/a", "", match, "X-Amz-If-Match-Last-Modified-Time: Fri, 01 Jan 2100 00:00:00 GMT").is("412 PreconditionFailed")
+	c.do("DELETE /refs/a", "", match, "X-Amz-If-Match-Size: 5", "X-Amz-If-Match-Last-Modified-Time: "+date).is("204")
+}
+
+func TestALinkedObjectUnderACustomersKeyCanBeReplacedAndDeleted(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	for _, key := range []string{"a%2Bb", "c", "d"} {
+		c.direct.do("PUT /refs/"+key, "secret").is("200")
+	}
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		reads := r.Method == http.MethodHead || r.Method == http.MethodGet
+		if !reads && r.Header.Get("If-Match") != etagOf("secret") {
+			t.Errorf("%s %s has no condition", r.Method, r.URL)
+		}
+		refused := reads && r.URL.Path != "/refs" && !strings.Contains(r.URL.Path, "epochs")
+		if refused {
+			refuse(w, http.StatusBadRequest, "InvalidRequest")
+		}
+		return refused
+	})
+	c.do("DELETE /refs/a", "").is("400 InvalidRequest") // the listing has only a longer key
+	c.do("DELETE /refs/a%2Bb", "").is("204")
+	c.do("POST /refs?delete", "<Delete><Object><Key>c</Key></Object></Delete>").is("200").says("Code: ")
+	c.do("PUT /refs/d", "plain").is("200")
+	c.direct.do("GET /refs", "").says("Key: d", "ETag: "+etagOf("plain"))
+}

@@ -29,6 +29,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A Complete that was held up undid a later call, if its client's clock was behind](late-complete-of-a-slow-clock.md)
 - [A linked bucket refused three writes for the way in which the gateway sent them](linked-bucket-refuses-what-the-gateway-sends.md)
 - [An overwrite broke a linked download in five ways, and a short outage a warm one](linked-download-is-secured-in-many-ways.md)
+- [A linked object under a customer's key could be neither deleted nor replaced](linked-object-under-a-customers-key-stays.md)
 - [A lost early part was reported once, to whoever asked](lost-early-parts-are-reported-once.md)
 - [A guest's ticket outlived its revocation after a rename, and an edit in place revived one](guest-ticket-outlives-a-rename.md)
 - [Lists of ETags in a DeleteObjects took a gateway past its memory limit](lists-of-etags-in-a-batch-fill-memory.md)

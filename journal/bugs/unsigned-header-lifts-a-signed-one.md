@@ -10,6 +10,8 @@
 
 Version 4 covers every parameter. Version 2 covers no range and no `If-*` header, so it has none to lift.
 
+A tester of the fix found the same by another way: presigners move a delete's size or date into the query, where the check did not look. So a link now judges both itself beside an ETag, at the price of a HEAD (`TestALinkedDeletesSizeAndDateAreJudgedBesideItsETag`).
+
 **Cost.** A client that adds `If-Range` to a URL whose range is signed gets 403.
 
 **Test.** `TestTheHolderOfAURLCannotAddAHeaderThatLiftsASignedOne` in `internal/s3api`.
