@@ -26,6 +26,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [PUTs of one linked key were refused in a crowd, and beside a direct writer](crowd-on-one-linked-key-is-refused.md)
 - [The time of a download hid an overwrite of that second](download-time-hides-a-write-of-its-second.md)
 - [Batches that had been given up kept the leader's queue full](given-up-batches-fill-the-queue.md)
+- [A write that a proxy held up can undo a later call, if its client's clock is ahead](held-write-of-a-fast-clock.md)
 - [A Complete that was held up undid a later call, if its client's clock was behind](late-complete-of-a-slow-clock.md)
 - [A linked bucket refused three writes for the way in which the gateway sent them](linked-bucket-refuses-what-the-gateway-sends.md)
 - [An overwrite broke a linked download in five ways, and a short outage a warm one](linked-download-is-secured-in-many-ways.md)
@@ -43,6 +44,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An export passed over an entry that had only its copy, and exited with 0](export-passes-over-a-lone-copy.md)
 - [Paused tasks, and a linked key's first read, kept reads at a full gateway](reads-that-could-not-spill.md)
 - [In a link's outage, pages' warm reads got 503 or stalled](pages-wait-for-a-links-cors-rules.md)
+- [After a rebuild of the catalog, an instance that missed an eviction can serve the object](rebuilt-catalog-forgets-an-eviction.md)
 - [A copy that 505ead59 had refused puts its sound target in doubt at a rebuild](refused-copy-is-doubted-at-an-upgrade.md)
 - [Opening a backup could erase the only copy of its objects](opened-backup-expires-its-objects.md)
 - [Commands erased or overwrote files and objects that they had not made](commands-erase-what-they-did-not-make.md)

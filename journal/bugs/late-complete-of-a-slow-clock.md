@@ -10,6 +10,6 @@
 
 **Cost.** A slow clock's Complete can now be refused as [its other writes are](steady-lag-passes-for-a-slow-clock.md).
 
-**Left: a clock that is ahead.** The tester's second case held a PUT from a clock that was 60 s ahead, and it too undid a later call. A write is recorded no later than its arrival, so that a fast clock holds up nobody. A request that is held for as long as its clock's lead is byte for byte a prompt one from a right clock. To refuse it, every write would have to read the recorded dates, and one fast clock would get all right ones refused for up to 15 minutes. Shorter delays could be caught by recording both dates, which changes the log's format. That was not tried, and the promise now names the exception.
+**Left.** The tester's second case had [a clock that is ahead](held-write-of-a-fast-clock.md).
 
 **Test.** `TestACompleteByASlowClockUndoesNoLaterCallOfThatClock` in `internal/s3api` fails without the fix.

@@ -16,6 +16,6 @@
 
 **Cost.** An eviction waits for one write of that record, up to 0.3 s. An owner that takes over within 15 minutes of one starts cold on the instances that the record lacks. An earlier release ignores the field.
 
-**Left.** A rebuilt catalog has no such record, and its owners trust every instance so that they start warm. [The limits](../../docs/limits.md#a-disabled-kms-key-in-an-outage) say so. The mark could go into the bucket beside the copy of the pins, but an eviction must also work while the bucket is away.
+**Left.** [A rebuilt catalog has no such record](rebuilt-catalog-forgets-an-eviction.md).
 
 **Test.** `TestNoLaterOwnerTakesAnEvictedStripeFromAStray` in `internal/fleet/pool`.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
@@ -89,6 +90,24 @@ func TestNoLaterOwnerTakesAnEvictedStripeFromAStray(t *testing.T) {
 	if w.holding(evicted) > 0 || w.holding(other) < 10 {
 		t.Errorf("%d instances hold the evicted stripe, and %d the other", w.holding(evicted), w.holding(other))
 	}
+}
+
+func TestNoOwnerOfARebuiltCatalogTakesAnEvictedStripeFromAStray(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 14, InstanceMemory: 64 << 20}, 1)
+	for _, c := range w.platform.Copies()[:4] {
+		c.Paused = true
+	}
+	if !w.evict(w.known[0]) {
+		t.Fatal("the eviction is incomplete")
+	}
+	w.pauseAll(false)
+	w.takeOver(pool.Handoff{}, 2)
+	w.advance(time.Minute)
+	var failure error
+	if n := w.holding(w.known[0]); n > 0 {
+		failure = fmt.Errorf("%d instances hold the evicted stripe", n)
+	}
+	knownissue.Expect(t, "bugs/rebuilt-catalog-forgets-an-eviction.md", failure)
 }
 
 func TestARestoreThatAnEvictionOvertakesPlacesNothing(t *testing.T) {
