@@ -2511,6 +2511,7 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | test | change | checked |
 | --- | --- | --- |
 | `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It demanded 304 for the own date of a version that had replaced another, which [can hide a write](bugs/download-time-hides-a-write-of-its-second.md). It now demands 200 there. Its other answers are unchanged | not yet |
+| The same for its copies; `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, now `TestAReplacementIsNeverKnownToBeUnmodified`; `demandJudged` in `internal/store`; `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | Each demanded that answer of `Condition.Judge`, and now demands the other for a version that is not `First`. The last also demands that a version with a second to itself passes `If-Unmodified-Since` at its own date, so a needless doubt still fails it | not yet |
 | `demandJudged` in `internal/store` | It demanded that a rebuilt catalog believe a time before its rebuild, and failed once [that was doubted](bugs/lost-versions-date-passes-after-a-restore.md). A rebuild cannot tell that nothing was lost. It now demands that the rebuilt catalog tells its time, and the same answers as before from the record alone. `TestATimeBeforeARebuildMayBeTheDateOfAVersionThatWasLost` demands the doubt | not yet |
 
 ## A large ticket

@@ -34,9 +34,11 @@ func (v *Version) NoteRival(date time.Time) {
 // SharesDate reports whether an earlier version of the key may have had v's date.
 func (v *Version) SharesDate() bool { return v.mayMeanRival(v.Modified) }
 
-// modifiedSince counts a version as modified since a date of its own that it shares.
+// modifiedSince counts a version as modified since its own date, if it shares that, or may have replaced another in that
+// second. A client may have downloaded the other just before, and noted the time. For a link, the Rival says all of that.
 func (v *Version) modifiedSince(since time.Time) bool {
-	return since.Unix() < v.Modified.Unix() || since.Unix() == v.Modified.Unix() && v.SharesDate()
+	replaced := !v.First && v.LinkedID == ""
+	return since.Unix() < v.Modified.Unix() || since.Unix() == v.Modified.Unix() && (v.SharesDate() || replaced)
 }
 
 // mayMeanRival reports whether a date that is not before v's may have been that of an earlier version.
@@ -63,12 +65,6 @@ func (v *Version) mayMeanDownload(at, now time.Time) bool {
 // taken away since. Either ends in a rebuild, and not every restore is noticed, so each rebuild counts as one.
 func (v *Version) mayHaveLostSuccessor(at time.Time) bool {
 	return v.Written().Unix() <= v.Rebuilt.Unix() && at.Unix() <= v.Rebuilt.Unix()
-}
-
-// MayHideDownload reports whether a date is v's own, and may also be the time at which a client downloaded the version
-// that v replaced in that second. A link's versions have their Rival to say so.
-func (v *Version) MayHideDownload(date time.Time) bool {
-	return date.Unix() == v.Modified.Unix() && !v.First && v.LinkedID == ""
 }
 
 // Judge is Check for a condition with ModifiedSince or UnmodifiedSince, which may hold a time from the client's own clock.

@@ -27,7 +27,7 @@ func TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing(t *testing.T) 
 			own, _ := http.ParseTime(c.do("HEAD /bkt/"+key, "").header.Get("Last-Modified"))
 			itsOwn := asOnS3
 			if key != "first" { // a client may have downloaded the version before in that very second
-				itsOwn.modified = "200"
+				itsOwn.modified, itsOwn.copyIfModified = "200", "200"
 			}
 			for after, want := range map[time.Duration]answers{-time.Second: before, 0: itsOwn, time.Second: later, time.Hour: asOnS3} {
 				date := own.Add(after).Format(http.TimeFormat)

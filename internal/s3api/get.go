@@ -211,9 +211,6 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	case err != nil:
 		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfUnmodifiedSince)
 	}
-	if v.MayHideDownload(asked.ModifiedSince) { // to send the object is always safe
-		asked.ModifiedSince = time.Time{}
-	}
 	changed := object.Condition{NoneMatch: asked.NoneMatch, ModifiedSince: asked.ModifiedSince}.Judge(&v, now)
 	if !errors.Is(changed, object.ErrPreconditionFailed) { // if the date is uncertain, the client gets the object
 		return false, nil

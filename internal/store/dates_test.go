@@ -93,7 +93,11 @@ func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]err
 		for since, want := range outcomes {
 			unmodified := object.Condition{UnmodifiedSince: since}.Judge(found.Version, time.Now())
 			modified := object.Condition{ModifiedSince: since}.Judge(found.Version, time.Now())
-			if unmodified != want || modified != opposite[want] {
+			wantModified := opposite[want]
+			if since.Unix() == found.Version.Modified.Unix() && !found.Version.First { // which may be the time of an earlier version's download
+				wantModified = nil
+			}
+			if unmodified != want || modified != wantModified {
 				t.Errorf("dated %v: unmodified since %v gets %v, and modified since gets %v", found.Version.Modified, since, unmodified, modified)
 			}
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** A version's own date was believed unless an earlier version had it too. But it may also be the time at which a client fetched the version before.
 
-**Fix.** A read sends the object for its own date, unless it is the key's first version, or is under an immutable prefix (`Version.MayHideDownload`).
+**Fix.** A version counts as modified since its own date, unless it is the key's first, or is under an immutable prefix (`Version.modifiedSince`). At first only reads did so, and a tester found that a copy still missed the write.
 
 **What has no fix.** `If-Unmodified-Since` has no safe answer to fall back on: to refuse a version's own date would end every resumed download of a key that has ever been overwritten. An answer's `Date` could be set back a second, so that it never equals a later version's date. That was rejected on paper, since clients mostly use their own clocks, and a `Date` before `Last-Modified` breaks HTTP's rules.
 

@@ -57,3 +57,5 @@ Any kill of a busy leader can do that, so it was taken out.
 **Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible within the second itself: each of the three attempts only moved the wrong answer.
 
 **A limit.** An engineer of the commit log, who did not write this, checked the argument, and it now stands in [the limits](../../docs/limits.md). S3 gives the same answer, and the promise has always named it. Never to give a replacement 304 for its own date would end it, but makes every poller download at each poll. `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond` has taken the expected failure's place.
+
+That price has [since been paid](download-time-hides-a-write-of-its-second.md) for `If-Modified-Since`.

@@ -73,8 +73,11 @@ func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 			}
 			if alone {
 				current++
-				if (object.Condition{ModifiedSince: own}).Judge(v, now) != object.ErrPreconditionFailed {
-					t.Fatalf("%s: the only version of %v is modified since its own date", name, v.Modified)
+				if (object.Condition{UnmodifiedSince: own}).Judge(v, now) != nil {
+					t.Fatalf("%s: the only version of %v does not pass for its own date", name, v.Modified)
+				}
+				if unmodified := (object.Condition{ModifiedSince: own}).Judge(v, now) == object.ErrPreconditionFailed; unmodified != v.First {
+					t.Fatalf("%s: a version of %v is first: %t, and is known to be unmodified since its own date: %t", name, v.Modified, v.First, unmodified)
 				}
 			}
 			dates[key] = append(dates[key], own)
