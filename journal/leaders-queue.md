@@ -40,3 +40,7 @@ With cores to spare, the limit holds deletes to about 800 for each trip to the b
 
 At first every batch yielded for 2 s after any single write. So a lone DeleteObjects of 1,000 keys just after a PUT took five entries, and gained nobody anything.
 An outside reproduction, which needs one large entry, could no longer set its case up. A batch that finds no other on its way or in the queue now goes whole. The second table is from after that.
+
+## Shares by cost
+
+The queue and the entries are now [shared by records and bytes, between users first](bugs/one-user-fills-the-leaders-queue.md). The limits on batches count records.

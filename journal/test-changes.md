@@ -2544,3 +2544,8 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | test | change | checked |
 | --- | --- | --- |
 | `TestPublishingToALinkAsksItNothingInVain` | It demanded exactly one listing for three parts, and failed when the gateway that begins an upload [needed none](bugs/linked-bucket-refuses-what-the-gateway-sends.md). Its upload is now begun at the bucket, so that it demands the same of any other gateway | not yet |
+## Turns in the leader's queue
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestBatchesYieldToSingleWritesButNotForEver` | Its last step demanded that a batch which has waited for 3 s take the whole entry, and so that a single write wait behind all of its backlog, which [is the bug](bugs/one-user-fills-the-leaders-queue.md). It now demands the single write and 999 of the batch | not yet |

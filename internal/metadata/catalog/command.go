@@ -73,6 +73,14 @@ func Grows(op Op) bool { return op.scope().grows }
 // BucketOf returns the bucket whose objects or uploads op changes, or "".
 func BucketOf(op Op) string { return op.scope().bucket }
 
+// RecordsOf returns how many objects or parts op writes, and 1 if it writes none.
+func RecordsOf(op Op) int {
+	if borrow, ok := op.(BorrowParts); ok {
+		return max(1, len(borrow.Parts))
+	}
+	return 1
+}
+
 // BroughtBytes counts the bytes that op's own request stores. Those that a copy or a Complete only names do not count.
 func BroughtBytes(op Op) (size int64) {
 	for _, blob := range op.scope().brings {

@@ -273,7 +273,7 @@ func jitter(limit time.Duration) time.Duration {
 // flight is an entry on its way: it is judged, and then sent to the bucket.
 type flight struct {
 	launched time.Time
-	batched  int                    // how many of its commands are of bulk requests, such as deletes; see shares.go
+	batched  int                    // how many of its records are of bulk requests, such as deletes; see shares.go
 	sealed   chan struct{}          // closed once the judge has made the entry, and never if the judge fails
 	entry    catalog.Entry          // valid once sealed is closed
 	voids    *catalog.IntentVerdict // likewise; the intents that it cancels. If set, the entry is not sent before cleared is closed
@@ -549,7 +549,7 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 		if err != nil {
 			return head, errors.Join(err, a.collectReceipts(ctx))
 		}
-		a.putBack(settle(a.take(maxQueued, maxQueuedBytes), applied.Results))
+		a.putBack(settle(a.takeAll(), applied.Results))
 	}
 	return head, nil
 }
@@ -592,7 +592,7 @@ func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) (_ []cata
 }
 
 func (a *appender) collectReceipts(ctx context.Context) error {
-	requests := a.take(maxQueued, maxQueuedBytes)
+	requests := a.takeAll()
 	if len(requests) == 0 {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// The queue is full at maxQueued records, or at maxQueuedBytes. Users within their shares may fill it to twice that.
 	maxQueued      = 20_000
 	maxQueuedBytes = 64 << 20
 	maxQueuedBatch = 16_000    // of maxQueued, so that batches leave room for single writes
@@ -24,7 +25,7 @@ const (
 // request is a command and the caller who waits for it.
 type request struct {
 	catalog.Command
-	size   int
+	load
 	need   need
 	lane   lane
 	queued time.Time
@@ -36,7 +37,7 @@ type request struct {
 func (r *request) isWanted() bool { return r.caller.Err() == nil }
 
 func newRequest(caller context.Context, c catalog.Command, in lane, entry *uint64) request {
-	r := request{Command: c, size: c.Size(), need: urgent, lane: in, queued: time.Now(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
+	r := request{Command: c, load: load{catalog.RecordsOf(c.Op), c.Size()}, need: urgent, lane: in, queued: time.Now(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
 	if !isUrgent(c) {
 		r.need = patient
 	}
@@ -51,8 +52,9 @@ type queue struct {
 
 	mu       sync.Mutex
 	requests []request
-	size     int
+	held     holdings
 	losers   losers
+	turns    turns
 	// lastSingle is when a client last sent a write that was not of a batch. See shares.go.
 	lastSingle time.Time
 }
@@ -99,8 +101,8 @@ func (q *queue) need(batchedBefore int) need {
 			singles++
 		}
 	}
-	full := len(q.requests) >= history.MaxCommands || q.size >= maxBatchBytes
-	if singles == crowd || most != noNeed && full && (room == history.MaxCommands || len(q.requests)-batchedIn(q.requests) >= history.MaxCommands) {
+	full := q.held.records >= history.MaxCommands || q.held.size >= maxBatchBytes
+	if singles == crowd || most != noNeed && full && (room == history.MaxCommands || q.held.records-batchedIn(q.requests) >= history.MaxCommands) {
 		return crowded
 	}
 	return most
@@ -110,29 +112,26 @@ func (q *queue) add(requests []request) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	first := &requests[0]
-	if q.isFull(first.lane) && q.abandoned.Load()*sweepShare >= int64(len(q.requests)) {
+	if !q.held.admits(first.lane) && q.abandoned.Load()*sweepShare >= int64(len(q.requests)) {
 		q.sweep() // nothing else removes them while the log is stuck
 	}
-	if q.isFull(first.lane) {
+	if !q.held.admits(first.lane) {
 		return false
 	}
 	if !first.lane.batch && first.Fence != nil {
 		q.lastSingle = first.queued
 	}
 	q.requests = append(q.requests, requests...)
-	q.size += sizeOf(requests)
+	q.held.add(requests...)
 	return true
-}
-
-func (q *queue) isFull(in lane) bool {
-	return len(q.requests) >= maxQueued || q.size >= maxQueuedBytes || in.batch && len(q.requests) >= maxQueuedBatch
 }
 
 // sweep drops the requests that nobody waits for. The caller holds mu.
 func (q *queue) sweep() {
 	q.abandoned.Store(0)
 	q.requests = slices.DeleteFunc(q.requests, func(r request) bool { return !r.isWanted() })
-	q.size = sizeOf(q.requests)
+	q.held = holdings{}
+	q.held.add(q.requests...)
 }
 
 func signal(c chan<- struct{}) {
@@ -147,31 +146,45 @@ func (q *queue) putBack(requests []request) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.requests = slices.Concat(requests, q.requests)
+	q.turns.contested = q.turns.contested || len(requests) > 0
 	q.sweep()
 }
 
-// take removes the oldest requests that are still wanted and need not wait for a loser, up to the limits.
-func (q *queue) take(count, size int) []request {
+// takeAll removes the requests that may go into an entry.
+func (q *queue) takeAll() []request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.takeAdmitted(count, size, func(lane) bool { return true })
+	return q.takeInOrder()
 }
 
-// takeAdmitted is take for a caller that holds mu. It passes over the requests that admit refuses.
-func (q *queue) takeAdmitted(count, size int, admit func(lane) bool) (taken []request) {
+// takeInOrder is takeAll for a caller that holds mu. A loser's next try frees the requests that wait behind it.
+func (q *queue) takeInOrder() []request {
+	var places []int
+	for i := range q.requests {
+		if r := &q.requests[i]; q.isReady(r) {
+			q.losers.noteRetry(r.Command)
+			places = append(places, i)
+		}
+	}
+	return q.takeAt(places)
+}
+
+func (q *queue) isReady(r *request) bool { return r.isWanted() && !q.losers.holdBack(r.Command) }
+
+// takeAt removes and returns the requests at some places. It also drops those that nobody waits for. The caller holds mu.
+func (q *queue) takeAt(places []int) (taken []request) {
+	gone := make([]bool, len(q.requests))
+	for _, i := range places {
+		gone[i] = true
+		taken = append(taken, q.requests[i])
+	}
 	left := 0
 	for i := range q.requests {
-		switch r := &q.requests[i]; {
-		case !r.isWanted():
-			q.size -= r.size
-		case len(taken) == count || size <= 0 || q.losers.holdBack(r.Command) || !admit(r.lane):
+		if r := &q.requests[i]; gone[i] || !r.isWanted() {
+			q.held.remove(r)
+		} else {
 			q.requests[left] = *r
 			left++
-		default:
-			q.losers.noteRetry(r.Command)
-			taken = append(taken, *r)
-			q.size -= r.size
-			size -= r.size
 		}
 	}
 	q.requests = slices.Delete(q.requests, left, len(q.requests))
@@ -184,13 +197,6 @@ func commandsIn(requests []request) []catalog.Command {
 		commands[i] = r.Command
 	}
 	return commands
-}
-
-func sizeOf(requests []request) (size int) {
-	for _, r := range requests {
-		size += r.size
-	}
-	return size
 }
 
 // settle gives requests their results, and returns those that have none.

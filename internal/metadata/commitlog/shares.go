@@ -1,16 +1,17 @@
 package commitlog
 
-// How the leader shares its entries between users and buckets.
+// How the leader shares its queue and its entries between users, and each user's share between buckets.
 //
-// A request waits in the lane of its signer and bucket. If more wait than an entry holds, every lane gets an equal share
-// of that entry. But entries are applied in order, so a write also waits for all that is on its way already. A few bulk
-// deletes would fill the pipeline with thousands of commands. So while clients send single writes, only a few hundred
-// commands of batches are on their way at a time. One batch by itself fills no pipeline, and goes in one entry.
+// A request is charged for the records that it writes and for its bytes, so one that borrows 256 parts counts as 256 writes.
+// A full queue refuses only those users who hold their share of it. If more waits than an entry holds, users take turns to
+// fill that entry. But entries are applied in order, so a write also waits for all that is on its way already. A few bulk
+// deletes would fill the pipeline with thousands of records. So while clients send single writes, only a few hundred
+// records of batches are on their way at a time. One batch by itself fills no pipeline, and goes in one entry.
 //
 // This is only an order among concurrent commands, and no answer depends on it. See journal/leaders-queue.md.
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,9 +20,9 @@ import (
 )
 
 const (
-	// leastBatch is the fewest commands that count as a batch if they are sent together.
+	// leastBatch is the fewest records that count as a batch if they are sent together.
 	leastBatch = 17
-	// Batches yield for yieldFor after a client's single write. They then get batchedPerEntry commands of an entry, and
+	// Batches yield for yieldFor after a client's single write. They then get batchedPerEntry records of an entry, and
 	// batchedOnTheirWay of all the entries that are not applied yet.
 	yieldFor          = 2 * time.Second
 	batchedPerEntry   = 200
@@ -30,7 +31,7 @@ const (
 	longestYield = commitLimit / 2
 )
 
-// lane is the requests that have one share.
+// lane is the requests that wait in the order of their arrival.
 type lane struct {
 	signer uint64 // see catalog.Origin
 	bucket string
@@ -38,14 +39,58 @@ type lane struct {
 }
 
 func laneOf(c catalog.Command, sentWith int) lane {
-	l := lane{bucket: catalog.BucketOf(c.Op), batch: sentWith >= leastBatch}
+	l := lane{bucket: catalog.BucketOf(c.Op), batch: sentWith*catalog.RecordsOf(c.Op) >= leastBatch}
 	if c.Fence != nil {
 		l.signer = c.Fence.Origin.Signer
 	}
 	return l
 }
 
-// roomForBatches returns how many commands of batches the next entry may have, if so many are on their way. The caller holds mu.
+// load is what requests cost the leader.
+type load struct{ records, size int }
+
+// weight is the part of an entry that they take, in which history.MaxCommands is the whole.
+func (l load) weight() int { return max(l.records, l.size*history.MaxCommands/maxBatchBytes) }
+
+// holdings is the load of the queue, in all and by signer.
+type holdings struct {
+	load
+	bySigner map[uint64]load
+}
+
+func (h *holdings) add(requests ...request) {
+	for i := range requests {
+		h.change(&requests[i], +1)
+	}
+}
+
+func (h *holdings) remove(r *request) { h.change(r, -1) }
+
+func (h *holdings) change(r *request, sign int) {
+	changed := func(l load) load { return load{l.records + sign*r.records, l.size + sign*r.size} }
+	if h.bySigner == nil {
+		h.bySigner = map[uint64]load{}
+	}
+	h.load = changed(h.load)
+	h.bySigner[r.lane.signer] = changed(h.bySigner[r.lane.signer])
+	if h.bySigner[r.lane.signer].records == 0 {
+		delete(h.bySigner, r.lane.signer)
+	}
+}
+
+// admits reports whether the queue takes another request in a lane.
+func (h *holdings) admits(in lane) bool {
+	most := load{maxQueued, maxQueuedBytes}
+	if in.batch {
+		most.records = maxQueuedBatch
+	}
+	isBelow := func(l load, times, parts int) bool {
+		return l.records*parts < most.records*times && l.size*parts < most.size*times
+	}
+	return isBelow(h.load, 1, 1) || isBelow(h.load, 2, 1) && isBelow(h.bySigner[in.signer], 1, len(h.bySigner))
+}
+
+// roomForBatches returns how many records of batches the next entry may have, if so many are on their way. The caller holds mu.
 func (q *queue) roomForBatches(onTheirWay int) int {
 	oldest := slices.IndexFunc(q.requests, func(r request) bool { return r.lane.batch })
 	alone := onTheirWay == 0 && batchedIn(q.requests) <= history.MaxCommands
@@ -55,61 +100,113 @@ func (q *queue) roomForBatches(onTheirWay int) int {
 	return max(0, min(batchedPerEntry, batchedOnTheirWay-onTheirWay))
 }
 
-// takeShares is take for the next entry.
+// takeShares removes the requests for the next entry.
 func (q *queue) takeShares(batchedBefore int) []request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	room := q.roomForBatches(batchedBefore)
-	if len(q.requests) <= room {
-		return q.takeAdmitted(history.MaxCommands, maxBatchBytes, func(lane) bool { return true })
+	if !q.turns.contested && q.held.records <= room && q.held.size <= maxBatchBytes {
+		return q.takeInOrder()
 	}
-	singles, batches := map[lane]int{}, map[lane]int{}
-	for i := range q.requests {
-		switch r := &q.requests[i]; {
-		case !r.isWanted() || q.losers.holdBack(r.Command):
-		case r.lane.batch:
-			batches[r.lane]++
-		default:
-			singles[r.lane]++
-		}
+	places := q.turns.choose(q.requests, q.isReady, room)
+	for _, i := range places {
+		q.losers.noteRetry(q.requests[i].Command)
 	}
-	share := map[bool]int{false: fairShare(singles, history.MaxCommands), true: fairShare(batches, room)}
-	taken := map[lane]int{}
-	return q.takeAdmitted(history.MaxCommands, maxBatchBytes, func(l lane) bool {
-		if taken[l] >= share[l.batch] || l.batch && room == 0 {
-			return false
-		}
-		taken[l]++
-		if l.batch {
-			room--
-		}
-		return true
-	})
+	return q.takeAt(places)
 }
 
-// fairShare returns the most that any lane may take of the room, if lanes that want less leave the rest to the others.
-// It is 1 if there are more lanes than places.
-func fairShare(waiting map[lane]int, room int) int {
-	wants := slices.Sorted(maps.Values(waiting))
-	for i, want := range wants {
-		if even := room / (len(wants) - i); want > even {
-			return max(even, 1)
-		}
-		room -= want
-	}
-	return history.MaxCommands
+// turns decides whose requests go into an entry, and in which order.
+type turns struct {
+	// contested says that requests have been put back. A small command can rewrite a large record, so the judge may find
+	// an entry full after a few commands. Then the order within the entry matters, however little waits.
+	contested bool
+	count     uint64
+	// lastOf has the last turn of each lane that was waiting when the last entry was filled.
+	lastOf map[lane]uint64
 }
 
+// contender is a user or one of its lanes, while an entry is filled.
+type contender struct {
+	taken    int // the weight that it has in the entry
+	lastTurn uint64
+	lanes    []*contender // of a user
+	lane     lane
+	places   []int // of a lane's requests that are left
+}
+
+// choose returns the places of the requests that fill an entry. Each turn goes to the user who has least in that entry, and then to
+// that user's lane which has least. Of equals, it goes to the one whose last turn is longest ago.
+func (t *turns) choose(requests []request, isReady func(*request) bool, roomForBatches int) (chosen []int) {
+	users := t.contenders(requests, isReady)
+	t.contested = false
+	mayTake := func(l *contender) bool { return len(l.places) > 0 && (!l.lane.batch || roomForBatches > 0) }
+	for entry := (load{}); entry.records < history.MaxCommands && entry.size < maxBatchBytes; {
+		user := nextOf(users, func(u *contender) bool { return slices.ContainsFunc(u.lanes, mayTake) })
+		if user == nil {
+			break
+		}
+		l := nextOf(user.lanes, mayTake)
+		r := &requests[l.places[0]]
+		chosen = append(chosen, l.places[0])
+		l.places = l.places[1:]
+		t.count++
+		t.lastOf[l.lane] = t.count
+		for _, c := range []*contender{user, l} {
+			c.taken += r.weight()
+			c.lastTurn = t.count
+		}
+		entry = load{entry.records + r.records, entry.size + r.size}
+		if l.lane.batch {
+			roomForBatches -= r.records
+		}
+	}
+	return chosen
+}
+
+// contenders returns the users who wait, and forgets the turns of all others.
+func (t *turns) contenders(requests []request, isReady func(*request) bool) (users []*contender) {
+	bySigner, byLane, lastOf := map[uint64]*contender{}, map[lane]*contender{}, map[lane]uint64{}
+	for i := range requests {
+		if !isReady(&requests[i]) {
+			continue
+		}
+		in := requests[i].lane
+		if bySigner[in.signer] == nil {
+			bySigner[in.signer] = &contender{}
+			users = append(users, bySigner[in.signer])
+		}
+		if user := bySigner[in.signer]; byLane[in] == nil {
+			lastOf[in] = t.lastOf[in]
+			byLane[in] = &contender{lane: in, lastTurn: lastOf[in]}
+			user.lanes = append(user.lanes, byLane[in])
+			user.lastTurn = max(user.lastTurn, lastOf[in])
+		}
+		byLane[in].places = append(byLane[in].places, i)
+	}
+	t.lastOf = lastOf
+	return users
+}
+
+func nextOf(all []*contender, mayTake func(*contender) bool) (next *contender) {
+	for _, c := range all {
+		if (next == nil || cmp.Or(cmp.Compare(c.taken, next.taken), cmp.Compare(c.lastTurn, next.lastTurn)) < 0) && mayTake(c) {
+			next = c
+		}
+	}
+	return next
+}
+
+// batchedIn counts the records of batches.
 func batchedIn(requests []request) (count int) {
 	for i := range requests {
 		if requests[i].lane.batch {
-			count++
+			count += requests[i].records
 		}
 	}
 	return count
 }
 
-// batched counts the commands of batches that are on their way.
+// batched counts the records of batches that are on their way.
 func (p *pipeline) batched() (count int) {
 	for _, f := range p.flights {
 		count += f.batched

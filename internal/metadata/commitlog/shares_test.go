@@ -3,6 +3,7 @@ package commitlog
 import (
 	"context"
 	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,8 @@ func TestAFullEntryIsSharedBetweenUsersAndBuckets(t *testing.T) {
 	offer(t, q, otherUser, 100)
 	expectEntry(t, q, 0, map[lane]int{busy: 450, otherBucket: 450, otherUser: 100})
 	expectEntry(t, q, 0, map[lane]int{busy: 500, otherBucket: 500})
+	offer(t, q, otherUser, 3000)
+	expectEntry(t, q, 0, map[lane]int{busy: 250, otherBucket: 250, otherUser: 500})
 }
 
 func TestBatchesYieldToSingleWritesButNotForEver(t *testing.T) {
@@ -65,7 +68,7 @@ func TestBatchesYieldToSingleWritesButNotForEver(t *testing.T) {
 
 		time.Sleep(longestYield + 1)
 		offer(t, q, single, 1)
-		expectEntry(t, q, batchedOnTheirWay, map[lane]int{bulk: history.MaxCommands})
+		expectEntry(t, q, batchedOnTheirWay, map[lane]int{single: 1, bulk: history.MaxCommands - 1})
 	})
 }
 
@@ -103,4 +106,81 @@ func TestABatchThatWasGivenUpLeavesRoomInAFullQueue(t *testing.T) {
 			t.Errorf("the next batch is taken: %v; the queue has %d requests", added, len(q.requests))
 		}
 	})
+}
+
+func TestAFullQueueRefusesOnlyUsersWhoHoldTheirShare(t *testing.T) {
+	q := &queue{}
+	batches := func(signer uint64) lane { return lane{signer: signer, bucket: "a", batch: true} }
+	for offer(t, q, batches(1), history.MaxCommands) {
+	}
+	if !offer(t, q, batches(2), 50) {
+		t.Error("another user's batch is refused")
+	}
+	if offer(t, q, lane{signer: 1, bucket: "b", batch: true}, 50) {
+		t.Error("another bucket gives a user another share")
+	}
+	for signer := range uint64(100) {
+		for offer(t, q, batches(signer), history.MaxCommands) {
+		}
+	}
+	if len(q.requests) > 2*maxQueuedBatch+history.MaxCommands {
+		t.Errorf("many users have queued %d requests", len(q.requests))
+	}
+}
+
+// offerOp queues one command of a signer's.
+func offerOp(t *testing.T, q *queue, signer uint64, op catalog.Op) (added bool) {
+	c := catalog.Command{Op: op, Fence: &catalog.Fence{Origin: catalog.Origin{Signer: signer}}}
+	return q.add([]request{newRequest(t.Context(), c, laneOf(c, 1), nil)})
+}
+
+func TestAHeavyCommandIsChargedForWhatItCosts(t *testing.T) {
+	for name, c := range map[string]struct {
+		op            catalog.Op
+		queued, entry int
+	}{
+		"borrowed parts": {catalog.BorrowParts{Parts: make([]object.Part, catalog.MaxBorrowed)}, 63, 1},
+		"inline bytes":   {catalog.Put{Version: object.Version{Size: 128 << 10, Inline: make([]byte, 128<<10)}}, 512, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q, queued := &queue{}, 0
+			for queued <= c.queued && offerOp(t, q, 1, c.op) {
+				queued++
+			}
+			modest := offerOp(t, q, 2, catalog.Delete{})
+			entry := q.takeShares(0)
+			hasModest := slices.ContainsFunc(entry, func(r request) bool { return r.lane.signer == 2 })
+			if queued != c.queued || !modest || !hasModest || len(entry) != c.entry+1 {
+				t.Errorf("%s: %d are queued, and the next entry has %d; another user's is queued: %v, and in it: %v", name, queued, len(entry), modest, hasModest)
+			}
+		})
+	}
+}
+
+func TestEveryUserGetsATurnWhenFewCommandsFillAnEntry(t *testing.T) {
+	const users = 10
+	q, served := &queue{}, map[uint64]bool{}
+	for signer := range uint64(users) {
+		for range 5 {
+			offerOp(t, q, signer, catalog.Put{Version: object.Version{Size: maxBatchBytes, Inline: make([]byte, maxBatchBytes)}})
+		}
+	}
+	for range users {
+		for _, r := range q.takeShares(0) {
+			served[r.lane.signer] = true
+		}
+	}
+	if len(served) != users {
+		t.Errorf("only %v have had a turn", served)
+	}
+}
+
+func TestRequestsThatTheJudgePutsBackKeepNoOtherUserWaiting(t *testing.T) {
+	q := &queue{}
+	offer(t, q, lane{signer: 1}, 100)
+	q.putBack(q.takeShares(0)[2:])
+	offer(t, q, lane{signer: 2}, 1)
+	if at := slices.IndexFunc(q.takeShares(0), func(r request) bool { return r.lane.signer == 2 }); at != 0 && at != 1 {
+		t.Errorf("the other user has place %d in the entry", at)
+	}
 }
