@@ -100,7 +100,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			return c.rehearseMigration(ctx, backing.WithRetry(way.Bucket), logger)
 		},
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, records catalog.KV, epoch uint64) error {
-			return c.rebuildAsMember(ctx, logger, m, etcd, records, backing.WithRetry(way.ForRebuild(bucket)), epoch)
+			return c.rebuildAsMember(ctx, logger, m, etcd, records, backing.WithRetry(way.ForRebuild(bucket.ForRebuild())), epoch)
 		},
 	})
 	if err != nil {

@@ -3,7 +3,7 @@
 // A write that returns nil is durable and whole. One that returns ErrExists or
 // ErrThrottled did not happen. After any other error its fate is unknown: it
 // may have landed, and may still land later. Nothing here sends a request
-// twice unless the bucket is wrapped by WithRetry or WithHedging.
+// twice unless the bucket is wrapped by WithRetry, WithRejectionsRepeated or WithHedging.
 package backing
 
 import (
@@ -24,7 +24,7 @@ var (
 	// ErrThrottled means that the bucket turned the request away unperformed.
 	ErrThrottled = errors.New("backing bucket asks to slow down")
 	// ErrRejected means that the bucket objects to the request itself
-	// (credentials, a missing bucket, a bad range), so repeating it is useless.
+	// (credentials, a missing bucket, a bad range), so repeating it seldom helps.
 	ErrRejected = errors.New("backing bucket rejected the request")
 	// ErrPlugged means that a rebuild has cancelled a segment's write, by creating an empty object (a plug) under its
 	// key. It wraps ErrRejected. See metadata/recovery/rebuild/intents.go.

@@ -22,6 +22,9 @@ const (
 	LateAfter = 300 * time.Millisecond
 	// PromptWithin is the longest that a prompt answer takes.
 	PromptWithin = 2 * time.Second
+	// throttledFor is LateAfter for a request that was throttled. A log at the rate limit sends fewer entries, and
+	// should not have to share that limit with trials.
+	throttledFor = 2 * LateAfter
 	// createThrottleMemory spans dozens of entries.
 	createThrottleMemory = 5 * time.Second
 )
@@ -35,8 +38,8 @@ type Evidence struct {
 	Rejections uint64
 	// Open is how many reads and writes are waiting for their answers now.
 	Open int
-	// Misses counts the rejections, and the requests that failed or were late while no write of the same kind was
-	// answered promptly.
+	// Misses counts the rejections, and the requests that failed, were throttled or were late while no write of the same
+	// kind was served promptly.
 	Misses uint64
 	// A policy, a proxy or a bad link may stop one kind of request alone, so these are also counted apart.
 	Writes, LogReads, Segments Tally
@@ -55,7 +58,8 @@ type Evidence struct {
 type Tally struct {
 	Begun, Answered uint64
 	Open            int
-	Prompt          uint64 // answers
+	Served          uint64 // the answers that did not ask to slow down
+	Prompt          uint64 // those of them that came in good time
 	SincePrompt     uint64 // requests begun since the last prompt answer
 }
 
@@ -88,10 +92,14 @@ func (l *ledger) ThrottledLately() bool {
 	return time.Since(l.Evidence().CreateThrottled) < createThrottleMemory
 }
 
-// IsAnswer reports whether a request's outcome is one that the bucket would have given any node.
-func IsAnswer(err error) bool {
-	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrThrottled)
+// IsServed reports whether the bucket has done what a request asked, or has said from its contents why it cannot.
+func IsServed(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
 }
+
+// isAnswer reports whether a request has reached the bucket. A front end may throttle one node alone, so this does not
+// show that the node can use it.
+func isAnswer(err error) bool { return IsServed(err) || errors.Is(err, ErrThrottled) }
 
 // Observe makes a request, such as a listing, whose failure counts against this node. Its success counts for nothing,
 // since it does not show that objects can be read or written.
@@ -100,7 +108,7 @@ func (l *ledger) Observe(ctx context.Context, request func() error) error {
 }
 
 // observe makes a request, and counts a miss if it fails or is late. It does not if a write in the tally like is
-// answered promptly meanwhile, since that shows as well as a probe would that the bucket serves this node.
+// served promptly meanwhile, since that shows as well as a probe would that the bucket serves this node.
 func (l *ledger) observe(ctx context.Context, like *Tally, request func() error) error {
 	var before uint64
 	l.update(func(*Evidence) { before = like.Prompt })
@@ -112,8 +120,13 @@ func (l *ledger) observe(ctx context.Context, like *Tally, request func() error)
 		})
 	})
 	err := request()
-	if IsAnswer(err) || ctx.Err() != nil {
+	switch {
+	case IsServed(err) || ctx.Err() != nil:
 		late.Stop()
+	case errors.Is(err, ErrThrottled):
+		if late.Stop() {
+			late.Reset(throttledFor)
+		}
 	}
 	if errors.Is(err, ErrRejected) {
 		l.update(func(e *Evidence) {
@@ -141,12 +154,16 @@ func (l *ledger) count(ctx context.Context, like *Tally, tallies []*Tally, reque
 		for _, t := range tallies {
 			t.Open--
 		}
-		if !IsAnswer(err) {
+		if !isAnswer(err) {
 			return
 		}
 		e.Answers++
 		for _, t := range tallies {
 			t.Answered++
+			if !IsServed(err) {
+				continue
+			}
+			t.Served++
 			if time.Since(began) <= PromptWithin {
 				t.Prompt++
 				t.SincePrompt = 0
@@ -175,8 +192,13 @@ func (l *ledger) write(ctx context.Context, key string, size int64, request func
 		return l.count(ctx, &e.Writes, []*Tally{&e.Writes, &e.Segments}, request)
 	}
 	err := l.count(ctx, &e.Writes, []*Tally{&e.Writes}, request)
-	if key == mockSegmentKey && IsAnswer(err) { // a probe that fails must not be the reason for the next
-		l.update(func(e *Evidence) { e.Segments.Answered++ })
+	if key == mockSegmentKey && isAnswer(err) { // a probe that fails must not be the reason for the next
+		l.update(func(e *Evidence) {
+			e.Segments.Answered++
+			if IsServed(err) {
+				e.Segments.Served++
+			}
+		})
 	}
 	return err
 }

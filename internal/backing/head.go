@@ -48,8 +48,7 @@ func (g guarded) Head(ctx context.Context, key string, required object.Encryptio
 	return answer.size, err
 }
 
-// AnswersFor returns nil if one of a guarded bucket's Servers answers a HEAD, if only by asking it to slow down. It
-// does not wait in line.
+// AnswersFor returns nil if one of a guarded bucket's Servers serves a HEAD. It does not wait in line.
 //
 // If a HEAD was refused lately, it asks for that key instead. A role that may list but not read gets a 404 for an
 // absent key, so only a key that exists shows the missing right.
@@ -61,7 +60,10 @@ func AnswersFor(ctx context.Context, server Bucket, key string) error {
 	if last := g.checker.refused.Load(); last != nil && time.Since(last.at) < refusalKept {
 		key = last.key
 	}
-	_, err := g.insistOnHead(ctx, key, AnyEncryption)
+	answer, err := g.insistOnHead(ctx, key, AnyEncryption)
+	if errors.Is(answer.err, ErrThrottled) {
+		return answer.err
+	}
 	return err
 }
 
@@ -74,7 +76,7 @@ type headAnswer struct {
 func (g guarded) insistOnHead(ctx context.Context, key string, required object.Encryption) (headAnswer, error) {
 	return Insist(ctx, headAgainAfter, func(ctx context.Context) (headAnswer, error) {
 		size, err := g.Bucket.Head(ctx, key, required)
-		if !IsAnswer(err) {
+		if !isAnswer(err) {
 			return headAnswer{}, err
 		}
 		return headAnswer{size, err}, nil

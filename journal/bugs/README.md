@@ -691,3 +691,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A repeated backup kept a list of every blob that the last one named](second-backup-lists-every-blob.md)
 - [A tag failed a mount's append, a close hid a folder, and another server's files were misnamed](mount-tags-folders-and-other-servers.md)
 - [A mount published what its scratch disk gave back, unchecked](mounts-scratch-file-is-unchecked.md)
+- [A leader that alone was throttled stopped all writes](throttled-leader-keeps-the-leadership.md)
+- [Leaders handed a rebuild round and round](leaders-hand-a-rebuild-round.md)
+- [A few 403s or 404s kept a rebuild from ending](stray-rejections-stop-a-rebuild.md)
+- [A rebuild amid copies of a large object took minutes](rebuild-repeats-its-searches.md)
+- [One user's bulk deletes, or appends to long files, got the other users' writes refused](one-user-fills-the-leaders-queue.md)

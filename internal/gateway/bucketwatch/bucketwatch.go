@@ -58,6 +58,7 @@ type Watch struct {
 	seen backing.Evidence // at the start of the last check
 	// Other answers do not show that these get through.
 	writes, logReads, segments silence
+	throttled                  silence // like segments, but an answer that asks to slow down does not end it
 	loss                       atomic.Pointer[Loss]
 	// noneStored counts the checks in a row at which large segments were open, and none had been stored since the last.
 	noneStored int
@@ -75,7 +76,11 @@ type Watch struct {
 type silence int
 
 func (s *silence) note(earlier, now backing.Tally) {
-	if now.Answered > earlier.Answered {
+	s.noteEnd(now.Answered > earlier.Answered, earlier, now)
+}
+
+func (s *silence) noteEnd(ended bool, earlier, now backing.Tally) {
+	if ended {
 		*s = 0
 	} else if *s > 0 || now.Begun > earlier.Begun {
 		*s++
@@ -109,9 +114,11 @@ func (w *Watch) Check(ctx context.Context) {
 	}
 	if err != nil {
 		loss = &Loss{Cause: err, Alone: w.OthersCan(ctx, ProbeRequest{Segment: onlySegments, Size: w.failedSize}), since: time.Now()}
-		if before := w.loss.Load(); before != nil {
-			loss.since = before.since
-		}
+	} else if w.isThrottledAlone(ctx) {
+		loss = &Loss{Cause: backing.ErrThrottled, Alone: true, since: time.Now()}
+	}
+	if before := w.loss.Load(); before != nil && loss != nil {
+		loss.since = before.since
 	}
 	if ctx.Err() != nil {
 		return
@@ -133,6 +140,7 @@ func (w *Watch) probe(ctx context.Context) error {
 	w.writes.note(earlier.Writes, now.Writes)
 	w.logReads.note(earlier.LogReads, now.LogReads)
 	w.segments.note(earlier.Segments, now.Segments)
+	w.throttled.noteEnd(now.Segments.Served > earlier.Segments.Served, earlier.Segments, now.Segments)
 	w.noneStored++
 	if now.Large.Answered > earlier.Large.Answered || now.Large.Open == 0 {
 		w.noneStored = 0
@@ -180,6 +188,22 @@ func (w *Watch) probeSegments(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// isThrottledAlone finds a front end that throttles just this gateway. A bucket at its rate limit is no loss, and
+// lets some segments of every gateway through.
+func (w *Watch) isThrottledAlone(ctx context.Context) bool {
+	if w.throttled < vanishAfter {
+		return false
+	}
+	noneStored := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+		defer cancel()
+		_ = backing.ProbeSegment(ctx, w.Bucket) // the evidence has its outcome, and those of the clients' segments
+		return w.Evidence().Segments.Served == w.seen.Segments.Served
+	}
+	// The others come first, or the end of a limit for all could pass for this gateway's own.
+	return w.OthersCan(ctx, ProbeRequest{Segment: true}) && noneStored()
 }
 
 // probeLargeSegments finds a limit on the size of bodies. Only a rejection counts, and leads to the next probe.

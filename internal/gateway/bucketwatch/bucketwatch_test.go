@@ -340,3 +340,22 @@ func TestABucketThatIsSilentGetsOneLargeProbeAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayWhoseSegmentsAloneAreAllThrottledHasLostTheBucket(t *testing.T) {
+	for _, othersCan := range []bool{false, true} {
+		bucket := moodyBucket{put: backing.ErrThrottled}
+		r := newWatch(&bucket, othersCan)
+		_ = r.Bucket.Put(t.Context(), "00/segment", backing.AnyEncryption)
+		for i := range 2 * vanishAfter {
+			r.Check(t.Context())
+			if loss, want := r.Loss(), othersCan && i+1 >= vanishAfter; (loss != nil) != want || want && !loss.Alone {
+				t.Errorf("after %d checks, and othersCan is %v: got %+v", i+1, othersCan, loss)
+			}
+		}
+		bucket.put = nil
+		bucket.Bucket = backingtest.New() // which takes the probe's delete
+		if r.Check(t.Context()); r.Loss() != nil {
+			t.Errorf("segments are stored again, and still %+v", r.Loss())
+		}
+	}
+}

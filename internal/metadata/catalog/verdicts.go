@@ -148,18 +148,29 @@ func (e *Entry) Ends(intent CommandID) bool {
 	return changed && record == nil
 }
 
-// EndIntents makes the next entry for a catalog that has no leader, or returns no bytes if that has no intents.
-// The entry settles those that decide marks as Resolved or Doubtful, and cancels the others. It may not have room for all.
-func (c *Catalog) EndIntents(ctx context.Context, at Head, decide func([]*Intent) error) (Entry, []byte, error) {
+// mostEndingEntries bounds the memory of one call of EndIntents.
+const mostEndingEntries = 32
+
+// EndIntents makes the next entries for a catalog that has no leader, and their bytes. It makes none if that has no intents.
+// The entries settle those that decide marks as Resolved or Doubtful, and cancel the others. They may not have room for all.
+func (c *Catalog) EndIntents(ctx context.Context, at Head, decide func([]*Intent) error) (entries []Entry, sealed [][]byte, _ error) {
 	j := c.NewJudge(at)
 	if _, err := j.view.get(ctx, nil); err != nil {
-		return Entry{}, nil, err
+		return nil, nil, err
 	}
 	if err := j.inherit(ctx); err != nil || len(j.intents.all) == 0 {
-		return Entry{}, nil, err
+		return nil, nil, err
 	}
 	if err := decide(j.intents.all); err != nil {
-		return Entry{}, nil, err
+		return nil, nil, err
 	}
-	return j.Decide(ctx, nil)
+	for len(j.intents.all) > 0 && len(entries) < mostEndingEntries {
+		entry, data, err := j.Decide(ctx, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		entries = append(entries, entry)
+		sealed = append(sealed, data)
+	}
+	return entries, sealed, nil
 }

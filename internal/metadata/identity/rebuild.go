@@ -38,7 +38,7 @@ func (l labelledLooks) to(key string) backing.Bucket {
 	if backing.PlaceOf(l.guarded, key) == 0 {
 		return l.Bucket
 	}
-	return l.guarded
+	return backing.WithRejectionsRepeated(l.guarded)
 }
 
 func (l labelledLooks) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {

@@ -36,7 +36,9 @@ type saveRequest struct {
 }
 
 // checkpointBucket is not the watched one: a table that takes long says nothing about who should lead.
-func (m *Member) checkpointBucket() backing.Bucket { return backing.WithRetry(m.cfg.Servers) }
+func (m *Member) checkpointBucket() backing.Bucket {
+	return backing.WithRetry(backing.WithRejectionsRepeated(m.cfg.Servers))
+}
 
 // withTables returns the members of this epoch that have tables, the best to save or copy from first.
 // Of equals, that is not the leader, whose cores every commit needs.

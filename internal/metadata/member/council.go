@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"mayfly/internal/metadata/member/handover"
 )
 
 // trialPath is where a leader asks another member to try the bucket.
@@ -27,8 +30,8 @@ func (c council) Voters() (addresses []string) {
 	return addresses
 }
 
-func (c council) Try(ctx context.Context, address string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.member.scheme()+"://"+address+trialPath, nil)
+func (c council) Try(ctx context.Context, address string, size int) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.member.scheme()+"://"+address+trialPath+"?size="+strconv.Itoa(size), nil)
 	if err != nil {
 		return err
 	}
@@ -62,7 +65,8 @@ func (m *Member) serveTrial(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this member does not vote under a leader", http.StatusServiceUnavailable)
 		return
 	}
-	if err := m.cfg.Bucket.Try(r.Context()); err != nil {
+	size, _ := strconv.Atoi(r.URL.Query().Get("size")) // without one, the trial is the smallest
+	if err := m.cfg.Bucket.Try(r.Context(), min(size, handover.LargestTrial)); err != nil {
 		http.Error(w, "this member cannot use the bucket", http.StatusBadGateway)
 		return
 	}

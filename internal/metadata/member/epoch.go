@@ -16,6 +16,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/member/memberclient"
 )
@@ -132,7 +133,7 @@ func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) e
 // defend answers any challenges. It returns errSecondCatalog if this epoch has been
 // replaced. Any other error is the bucket's.
 func (l *incarnation) defend(ctx context.Context, etcd clientv3.KV) error {
-	bucket := l.member.bucket()
+	bucket := backing.WithTimeLimit(l.member.cfg.Bucket, history.RequestLimit) // a failure is to be reported, and not waited out
 	epochs, err := identity.ListEpochs(ctx, bucket)
 	if err != nil || epochs.Opened <= l.epoch && len(epochs.Challenges) == 0 {
 		return err
@@ -161,10 +162,10 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	if err := l.standInForLocks(ctx, etcd); err != nil {
 		return err
 	}
-	if err := identity.NoteServers(ctx, cfg.Bucket, len(backing.Servers(cfg.Servers))); err != nil {
+	if err := identity.NoteServers(ctx, l.member.bucket(), len(backing.Servers(cfg.Servers))); err != nil {
 		return err
 	}
-	record, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
+	record, err := identity.MarkOpened(ctx, l.member.bucket(), l.epoch)
 	if err != nil {
 		return err
 	}
@@ -176,7 +177,7 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 // standInForLocks holds back the changes of linked keys if an earlier catalog has served, whose locks are lost.
 // It comes before this epoch is marked as opened, which would hide that.
 func (l *incarnation) standInForLocks(ctx context.Context, etcd clientv3.KV) error {
-	epochs, err := identity.ListEpochs(ctx, l.member.cfg.Bucket)
+	epochs, err := identity.ListEpochs(ctx, l.member.bucket())
 	if err != nil || epochs.Opened == 0 || epochs.Opened == l.epoch {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 // bucket is for the member's own records: epochs, challenges and restores. It gives each request as long as the log
 // gives one of its own, so a member's steps end at any speed of the bucket at which the store can serve.
 func (m *Member) bucket() backing.Bucket {
-	return backing.WithTimeLimit(m.cfg.Bucket, history.RequestLimit)
+	return backing.WithTimeLimit(backing.WithRetry(backing.WithRejectionsRepeated(m.cfg.Bucket)), history.RequestLimit)
 }
 
 // learnStore reads the store's id from the bucket, as soon as there is one. It ends the

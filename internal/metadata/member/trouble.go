@@ -7,14 +7,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/member/handover"
 	"mayfly/internal/metadata/member/memberclient"
 )
-
-// throttledPause leaves a look about ten tries.
-const throttledPause = 150 * time.Millisecond
 
 // watchBucket looks at the bucket every watchEvery, whether this member leads or not. It answers
 // challenges, ends the process if its epoch has been replaced, and says when it cannot use the bucket.
@@ -41,17 +38,13 @@ func (l *incarnation) watchBucket(ctx context.Context, s *server) {
 
 func (l *incarnation) lookAtBucket(ctx context.Context, etcd clientv3.KV) error {
 	bucket := l.member.cfg.Bucket
-	err := l.defend(ctx, etcd)
-	// A bucket at its rate limit refuses some requests of every node. Only a member that gets none through is in trouble.
-	for began := time.Now(); errors.Is(err, backing.ErrThrottled) && time.Since(began) < watchEvery && sleep.For(ctx, throttledPause); {
-		err = l.defend(ctx, etcd)
-	}
+	err := handover.OutlastRefusals(ctx, watchEvery, func() error { return l.defend(ctx, etcd) })
 	if err != nil || !bucket.InDoubt() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, history.RequestLimit)
 	defer cancel()
-	return bucket.Try(ctx) // a bucket that can be listed may still refuse writes
+	return bucket.Check(ctx) // a bucket that can be listed may still refuse writes
 }
 
 // noteBucket records how the last look at the bucket ended, and logs a change.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -190,14 +191,53 @@ type Fetched struct {
 
 // Fetch returns up to count consecutive entries, stopping at the first that is missing. It changes nothing.
 // The log is known to have been applied up to the last number.
-func Fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int, applied uint64) (run Fetched, err error) {
+func Fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int, applied uint64) (Fetched, error) {
+	pairs, errs := unread(first, count)
+	readFailed(ctx, bucket, pairs, errs, applied)
+	return runOf(pairs, errs)
+}
+
+// FetchMany is Fetch for hundreds of entries, of which a troubled bucket would always fail some. It keeps the others,
+// and asks again only for those, until a round has brought none.
+func FetchMany(ctx context.Context, bucket backing.Bucket, first uint64, count int, applied uint64) (Fetched, error) {
+	pairs, errs := unread(first, count)
+	for {
+		progressed := readFailed(ctx, bucket, pairs, errs, applied)
+		if run, err := runOf(pairs, errs); err == nil || errors.Is(err, checkpoint.ErrIncomplete) || !progressed {
+			return run, err
+		}
+	}
+}
+
+var errUnread = errors.New("the entry has not been read")
+
+func unread(first uint64, count int) ([]Pair, []error) {
 	pairs := make([]Pair, count)
-	errs := make([]error, count)
+	for i := range pairs {
+		pairs[i].Number = first + uint64(i)
+	}
+	return pairs, slices.Repeat([]error{errUnread}, count)
+}
+
+// readFailed reads each pair that has an error, and reports whether any has none now.
+func readFailed(ctx context.Context, bucket backing.Bucket, pairs []Pair, errs []error, applied uint64) bool {
 	var requests sync.WaitGroup
-	for i := range count {
-		requests.Go(func() { pairs[i], errs[i] = ReadPair(ctx, bucket, first+uint64(i), applied) })
+	var progressed atomic.Bool
+	for i := range pairs {
+		if errs[i] == nil {
+			continue
+		}
+		requests.Go(func() {
+			if pairs[i], errs[i] = ReadPair(ctx, bucket, pairs[i].Number, applied); errs[i] == nil {
+				progressed.Store(true)
+			}
+		})
 	}
 	requests.Wait()
+	return progressed.Load()
+}
+
+func runOf(pairs []Pair, errs []error) (run Fetched, _ error) {
 	for i, p := range pairs {
 		e, damage := p.Entry()
 		if err := cmp.Or(errs[i], damage); err != nil {

@@ -239,9 +239,9 @@ func (o otherMembers) Voters() (names []string) {
 	return names
 }
 
-func (o otherMembers) Try(ctx context.Context, member string) error {
+func (o otherMembers) Try(ctx context.Context, member string, size int) error {
 	to := o.from.world.member(numberOf(member))
-	_, err := callOn(ctx, o.from, to, "forward trial", func() (any, error) { return nil, to.watch.Try(to.ctx) })
+	_, err := callOn(ctx, o.from, to, "forward trial", func() (any, error) { return nil, to.watch.Try(to.ctx, size) })
 	return err
 }
 

@@ -2,13 +2,15 @@
 //
 // The leader appends to the log, writes its marks and rebuilds the catalog, and raft does not
 // notice when it has lost only the bucket. So a member sends all its requests through a Watch.
-// One that fails or is late raises a doubt, and a leader in doubt settles it in three steps:
+// One that fails, is throttled or is late raises a doubt, and a leader in doubt settles it in four steps:
 //
 //  1. It asks the other voters to try the bucket, the second only if the first is late. If none can use it, the outage is
 //     everybody's. The leader stays, so that reads from memory go on undisturbed.
-//  2. Once another has passed, it tries the bucket itself, and allows several times as long.
-//     If it passes too, or any of its writes is answered meanwhile, the bucket was only slow.
-//  3. Otherwise it hands the leadership to the member that passed.
+//  2. Once another has passed, it tries the bucket itself, and allows several times as long, and longer if its trial must
+//     queue behind a rebuild's requests. If it passes too, or any of its writes is stored meanwhile, the bucket was only slow.
+//  3. If the bucket has throttled or rejected its trial, or has stored only smaller writes (entries.go), that may be chance.
+//     So the two try in turn a few more times.
+//  4. If it alone has failed each time, it hands the leadership to the member that passed.
 //
 // No answer depends on this. A needless handover costs a short stall, as an election does.
 // See journal/leader-without-the-bucket.md.
@@ -42,12 +44,21 @@ const (
 	ownLimit    = 400 * time.Millisecond
 	ownTries    = 3
 	ownTryEvery = 100 * time.Millisecond
+	// It may also take perRebuildRequest for each request that a rebuild has under way, up to behindRebuild. Those may
+	// each need a new connection, and a proxy may accept only so many a second. The next leader would open as many.
+	perRebuildRequest = 25 * time.Millisecond
+	behindRebuild     = 5 * time.Second
+	// rematches is how many more times a trial that was refused is compared with the other member's.
+	rematches = 3
+	// refusedPause leaves each request of a Check about ten tries.
+	refusedPause = 150 * time.Millisecond
 
-	// A folder is shut to this member once so many of its writes in a row have had no answer.
+	// A folder is shut to this member once so many of its writes in a row have not been stored.
 	shutAfter = 12
 
 	// trialName sorts before the entries' numbers.
 	trialName = "-trial"
+	trialText = "A catalog member is trying the bucket.\n"
 )
 
 // folders are those that every commit writes to. A policy or a proxy may refuse a member just one, so a trial writes to each.
@@ -58,7 +69,7 @@ type Council interface {
 	// Voters lists the other members that could lead.
 	Voters() []string
 	// Try calls Watch.Try on one.
-	Try(ctx context.Context, member string) error
+	Try(ctx context.Context, member string, size int) error
 	// HandOver makes one the leader.
 	HandOver(ctx context.Context, member string) error
 }
@@ -67,6 +78,9 @@ type Council interface {
 type Watch struct {
 	*backing.Watched
 	logger *slog.Logger
+
+	unstored   [2]unstored  // by folder; see entries.go
+	rebuilding atomic.Int64 // how many requests a rebuild has under way
 
 	cleared atomic.Uint64 // how many of the misses a later trial has made up for
 
@@ -79,6 +93,16 @@ type Watch struct {
 // NewWatch returns a Watch that makes no request of its own until there is a doubt.
 func NewWatch(bucket backing.Bucket, logger *slog.Logger) *Watch {
 	return &Watch{Watched: backing.WithWatching(bucket), logger: logger}
+}
+
+// ForRebuild returns the bucket for a rebuild, which needs many requests. No stray rejection may fail one, and they may hold
+// up the member's own trials.
+func (w *Watch) ForRebuild() backing.Bucket {
+	return backing.Around(backing.WithRejectionsRepeated(w), func(_ context.Context, request func() error) error {
+		w.rebuilding.Add(1)
+		defer w.rebuilding.Add(-1)
+		return request()
+	})
 }
 
 // Lead settles doubts until ctx ends. The member calls it for each spell of leading.
@@ -96,7 +120,7 @@ func (w *Watch) Lead(ctx context.Context, council Council) {
 }
 
 // InDoubt reports whether a request has failed or been late, and nothing has cleared the member since.
-func (w *Watch) InDoubt() bool { return w.misses() > w.cleared.Load() }
+func (w *Watch) InDoubt() bool { return w.misses() > w.cleared.Load() || w.overdueSize() > 0 }
 
 func (w *Watch) misses() uint64 { return w.Evidence().Misses + w.blindLooks.Load() }
 
@@ -104,29 +128,34 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	began := time.Now()
 	before := w.Evidence()
 	looks := w.looks.Load()
+	size := w.overdueSize()
 	voters := council.Voters()
 	if len(voters) == 0 {
 		return
 	}
 	passed, err := firstToPass(ctx, len(voters), ownTryEvery, othersLimit, func(ctx context.Context, i int) error {
-		return council.Try(ctx, voters[i])
+		return council.Try(ctx, voters[i], size)
 	})
 	if err != nil {
 		return
 	}
 
 	took := time.Since(began) - time.Duration(passed)*ownTryEvery
-	limit := max(ownLimit, ownFactor*took)
-	_, err = firstToPass(ctx, ownTries, ownTryEvery, limit, func(ctx context.Context, _ int) error { return w.Try(ctx) })
+	err = w.tryOwn(ctx, size, max(ownLimit, ownFactor*took))
 	if err == nil || ctx.Err() != nil {
 		return
 	}
 	blind := w.look != nil && w.looks.Load() == looks
 	now := w.Evidence()
 	anyShut := shut(before.Entries, now.Entries) || shut(before.Copies, now.Copies)
-	onlySlow := now.Writes.Prompt > before.Writes.Prompt && !blind && !errors.Is(err, backing.ErrRejected) && !anyShut
+	anyStored := now.Writes.Prompt > before.Writes.Prompt
+	onlySmall := anyStored && size > 0 && w.overdueSize() > 0
+	onlySlow := anyStored && !onlySmall && !blind && !errors.Is(err, backing.ErrRejected) && !anyShut
 	if onlySlow {
 		w.cleared.Store(w.misses())
+		return
+	}
+	if (isRefusal(err) || onlySmall) && !w.losesRematches(ctx, council, voters[passed], size) {
 		return
 	}
 
@@ -136,38 +165,93 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	}
 }
 
-// shut reports whether a folder is shut, and has had no prompt answer between two tallies.
+// tryOwn is the leader's own trial. A rebuild may send its next batch just after that has begun, and then the trial is made again.
+func (w *Watch) tryOwn(ctx context.Context, size int, least time.Duration) (err error) {
+	for allowed := time.Duration(0); ; {
+		limit := max(least, min(time.Duration(w.rebuilding.Load())*perRebuildRequest, behindRebuild))
+		if limit < 2*allowed {
+			return err
+		}
+		allowed = limit
+		_, err = firstToPass(ctx, ownTries, ownTryEvery, limit, func(ctx context.Context, _ int) error { return w.Try(ctx, size) })
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+}
+
+// losesRematches reports whether the other member passes each of some more trials, and this one passes none.
+func (w *Watch) losesRematches(ctx context.Context, council Council, other string, size int) bool {
+	for range rematches {
+		began := time.Now()
+		_, err := firstToPass(ctx, 1, 0, othersLimit, func(ctx context.Context, _ int) error { return council.Try(ctx, other, size) })
+		if err != nil {
+			return false
+		}
+		limit := max(ownLimit, ownFactor*time.Since(began))
+		if _, err := firstToPass(ctx, 1, 0, limit, func(ctx context.Context, _ int) error { return w.Try(ctx, size) }); err == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// isRefusal reports whether the bucket has turned a request away. It may do that to a share of every node's requests.
+func isRefusal(err error) bool {
+	return errors.Is(err, backing.ErrThrottled) || errors.Is(err, backing.ErrRejected)
+}
+
+// shut reports whether a folder is shut, and has taken no write between two tallies.
 func shut(before, now backing.Tally) bool {
 	return now.Prompt == before.Prompt && now.SincePrompt >= shutAfter
 }
 
-// failure returns err unless it is an answer that the bucket would give any member.
+// failure returns err unless the bucket has served the request.
 func failure(err error) error {
-	if backing.IsAnswer(err) {
+	if backing.IsServed(err) {
 		return nil
 	}
 	return err
 }
 
-// Try makes a write to each folder, one listing, and a look for segments. If the bucket answers them all, that clears any doubt.
-func (w *Watch) Try(ctx context.Context) error {
+// Try makes a write of at least that size to each folder, one listing, and a look for segments. If the bucket serves them all, that clears any doubt.
+func (w *Watch) Try(ctx context.Context, size int) error { return w.trial(ctx, size, 0) }
+
+// Check is Try for a member that asks about itself. A bucket at its rate limit refuses some requests of every node, so each
+// is repeated for a while. Only a member that gets none through is in trouble.
+func (w *Watch) Check(ctx context.Context) error { return w.trial(ctx, w.overdueSize(), othersLimit) }
+
+// OutlastRefusals repeats a request for so long, while the bucket throttles or rejects it.
+func OutlastRefusals(ctx context.Context, period time.Duration, request func() error) error {
+	for began := time.Now(); ; {
+		if err := request(); !isRefusal(err) || time.Since(began) >= period || !sleep.For(ctx, refusedPause) {
+			return err
+		}
+	}
+}
+
+func (w *Watch) trial(ctx context.Context, size int, patience time.Duration) error {
 	var requests errgroup.Group
+	start := func(request func() error) {
+		requests.Go(func() error { return failure(OutlastRefusals(ctx, patience, request)) })
+	}
 	var written atomic.Bool
+	body := make([]byte, max(size, len(trialText)))
+	copy(body, trialText)
 	for _, folder := range folders() {
-		key := folder + trialName
-		requests.Go(func() error {
-			err := w.Create(ctx, key, []byte("A catalog member is trying the bucket.\n"))
-			if err == nil || errors.Is(err, backing.ErrExists) {
+		start(func() error {
+			err := w.Create(ctx, folder+trialName, body)
+			if backing.IsServed(err) {
 				written.Store(true)
 			}
-			return failure(err)
+			return err
 		})
 	}
-	requests.Go(func() error {
+	start(func() error {
 		_, err := w.List(ctx, folders()[0]+trialName, "")
-		return failure(err)
+		return err
 	})
-	requests.Go(func() error { return w.trySegments(ctx) })
+	start(func() error { return w.trySegments(ctx) })
 	err := requests.Wait()
 	if written.Load() {
 		go w.tidy(context.WithoutCancel(ctx))

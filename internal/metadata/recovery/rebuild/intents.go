@@ -2,7 +2,6 @@ package rebuild
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 
 	"golang.org/x/sync/errgroup"
@@ -10,7 +9,6 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
-	"mayfly/internal/stripe"
 )
 
 // This file gives the verdict on each write that the log leaves unfinished. Its protocol is told in catalog/intents.go.
@@ -28,10 +26,7 @@ import (
 // verdicts (undecided.go). Only the export of a store that has stopped uses this table. It has no notes, and leaves out
 // a write of the last row, of which no client can have been told. Salvage trusts no verdict, and puts each such key in doubt.
 
-const (
-	parallelLooks = 64
-	headsPerLook  = 32
-)
+const parallelVerdicts = 64
 
 // Fates has the state in which each intent ends. One that stays open is cancelled.
 type Fates map[catalog.CommandID]catalog.IntentState
@@ -40,7 +35,7 @@ type Fates map[catalog.CommandID]catalog.IntentState
 func FindFates(ctx context.Context, c *catalog.Catalog, head catalog.Head, bucket backing.Bucket) (Fates, error) {
 	fates := Fates{}
 	_, _, err := c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
-		err := verdicts{bucket: bucket, logger: slog.New(slog.DiscardHandler)}.decideAll(ctx, intents)
+		err := verdicts{finder: newFinder(bucket), logger: slog.New(slog.DiscardHandler)}.decideAll(ctx, intents)
 		for _, in := range intents {
 			fates[in.ID] = in.State
 		}
@@ -58,16 +53,16 @@ func mayBeAcknowledged(in catalog.Intent, level uint64) bool {
 // uses. It returns the new head. That lies beyond the log, so no entry may follow.
 func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, fates Fates) (catalog.Head, error) {
 	for {
-		entry, data, err := c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
+		entries, _, err := c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
 			for _, in := range intents {
 				in.State = fates[in.ID]
 			}
 			return nil
 		})
-		if err != nil || data == nil {
+		if err != nil || len(entries) == 0 {
 			return head, err
 		}
-		applied, err := c.Apply(ctx, head, []catalog.Entry{entry})
+		applied, err := c.Apply(ctx, head, entries)
 		if err != nil {
 			return head, err
 		}
@@ -80,22 +75,21 @@ func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, f
 // The verdicts must win a number before anyone reads them, since an old leader's entry may still land. The rebuild
 // has taken the key of that number's copy (history/takeover.go), and mends it when it reads the entry back.
 func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellations *catalog.Cancellations) (goesOn bool, _ error) {
-	_, data, err := verdicts{bucket: r.bucket, logger: r.logger, notedClaims: claimsIn(r.notes), plug: true}.entry(ctx, r.catalog, head)
-	if err == nil && data == nil {
-		data, err = r.keepAside(ctx, head, cancellations)
+	v := verdicts{finder: r.finder, logger: r.logger, notedClaims: claimsIn(r.notes), plug: true}
+	_, entries, err := r.catalog.EndIntents(ctx, head, func(intents []*catalog.Intent) error { return v.decideAll(ctx, intents) })
+	if err == nil && len(entries) == 0 {
+		entries, err = r.entryForLevelZero(ctx, head, cancellations)
 	}
-	if err == nil && data == nil {
-		data, err = r.mendCounts(ctx, head)
+	// Each entry is sent only once the one before has won its number, so a rival can leave no gap among them.
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = history.Create(ctx, r.bucket, history.Numbered(history.LogPrefix, head.Number+1+uint64(i)), entries[i], history.MaxHedgeDelay)
 	}
-	if err != nil || data == nil {
-		return false, err
-	}
-	return true, history.Create(ctx, r.bucket, history.Numbered(history.LogPrefix, head.Number+1), data, history.MaxHedgeDelay)
+	return len(entries) > 0, err
 }
 
 // verdicts decides, from the bucket alone, which intents take effect.
 type verdicts struct {
-	bucket backing.Bucket
+	*finder
 	logger *slog.Logger
 	// notedClaims has those of the members' notes, by their tokens.
 	notedClaims map[string]bool
@@ -104,17 +98,16 @@ type verdicts struct {
 	plug bool
 }
 
-func (v verdicts) entry(ctx context.Context, c *catalog.Catalog, head catalog.Head) (catalog.Entry, []byte, error) {
-	return c.EndIntents(ctx, head, func(intents []*catalog.Intent) error { return v.decideAll(ctx, intents) })
-}
-
 func (v verdicts) decideAll(ctx context.Context, intents []*catalog.Intent) error {
-	looks, ctx := errgroup.WithContext(ctx)
-	looks.SetLimit(parallelLooks)
-	for _, in := range intents {
-		looks.Go(func() error { return v.decide(ctx, in) })
+	if err := v.lookFor(ctx, intents...); err != nil {
+		return err
 	}
-	return looks.Wait()
+	deciding, ctx := errgroup.WithContext(ctx)
+	deciding.SetLimit(parallelVerdicts)
+	for _, in := range intents {
+		deciding.Go(func() error { return v.decide(ctx, in) })
+	}
+	return deciding.Wait()
 }
 
 func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
@@ -123,7 +116,7 @@ func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
 	}
 	whole, err := v.isWhole(ctx, in)
 	if err == nil && !whole && in.State == catalog.Open && in.Fresh && v.plug {
-		if err = plug(ctx, v.bucket, in.Blobs[0]); err == nil {
+		if err = v.plugOnce(ctx, in); err == nil {
 			whole, err = v.isWhole(ctx, in) // every missing segment may have beaten its plug
 		}
 	}
@@ -148,27 +141,4 @@ func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
 	}
 	in.State = catalog.Resolved
 	return nil
-}
-
-func (v verdicts) isWhole(ctx context.Context, in *catalog.Intent) (bool, error) {
-	lacking, err := backing.LackingEncrypted(ctx, v.bucket, in.Blobs, in.Encryption, headsPerLook)
-	return len(lacking) == 0, err
-}
-
-// plug creates an empty object in the place of each segment that is missing.
-func plug(ctx context.Context, bucket backing.Bucket, blob stripe.Blob) error {
-	plugs, ctx := errgroup.WithContext(ctx)
-	plugs.SetLimit(headsPerLook)
-	for _, key := range blob.SegmentKeys() {
-		plugs.Go(func() error {
-			_, err := history.Insist(ctx, history.MaxHedgeDelay, func(ctx context.Context) (any, error) {
-				if err := bucket.Create(ctx, key); !errors.Is(err, backing.ErrExists) {
-					return nil, err
-				}
-				return nil, nil
-			})
-			return err
-		})
-	}
-	return plugs.Wait()
 }

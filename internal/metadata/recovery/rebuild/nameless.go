@@ -49,12 +49,24 @@ func dropWithdrawn(ctx context.Context, bucket backing.Bucket, found *catalog.Ca
 	})
 }
 
+// entryForLevelZero returns the bytes of the next entry that such writes need, if they need one.
+func (r recovery) entryForLevelZero(ctx context.Context, head catalog.Head, found *catalog.Cancellations) ([][]byte, error) {
+	data, err := r.keepAside(ctx, head, found)
+	if err == nil && data == nil {
+		data, err = r.mendCounts(ctx, head)
+	}
+	if err != nil || data == nil {
+		return nil, err
+	}
+	return [][]byte{data}, nil
+}
+
 // keepAside returns the bytes of the entry that deals with the next such write, if there is one.
 func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catalog.Cancellations) ([]byte, error) {
 	if err := dropWithdrawn(ctx, r.bucket, found); err != nil {
 		return nil, err
 	}
-	kept, data, err := found.KeepAside(ctx, r.catalog, head, verdicts{bucket: r.bucket}.isWhole)
+	kept, data, err := found.KeepAside(ctx, r.catalog, head, r.finder.isWhole)
 	if data != nil {
 		r.logger.Error("an earlier release has cancelled a write that it may have acknowledged, so check its key",
 			"bucket", kept.Bucket, "key", kept.Key, "in_doubt", kept.InDoubt)
@@ -77,8 +89,9 @@ func (v *View) Cancelled(ctx context.Context) (cancelled []catalog.Intent, _ err
 	if err := dropWithdrawn(ctx, v.bucket, v.cancellations); err != nil {
 		return nil, err
 	}
+	finder := newFinder(v.bucket)
 	for _, in := range v.cancellations.Found() {
-		whole, err := verdicts{bucket: v.bucket}.isWhole(ctx, &in)
+		whole, err := finder.isWhole(ctx, &in)
 		if err != nil {
 			return nil, err
 		}

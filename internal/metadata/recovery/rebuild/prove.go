@@ -34,11 +34,13 @@ type Proof struct {
 // Prove compares a View of the bucket with live, record by record, and a large catalog piece by piece, each
 // at an entry of its own. It changes nothing, and may run beside traffic. An error means that it could not tell.
 func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (Proof, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	snapshot, err := live.Snapshot(ctx)
 	if err != nil {
 		return Proof{}, err
 	}
-	_, faults, err := history.Survey(ctx, newHedgeLimiter(bucket), snapshot.Head.Number, func(all []history.Item) []history.Item { return all })
+	_, faults, err := history.Survey(ctx, newHedgeLimiter(ctx, backing.WithRejectionsRepeated(bucket)), snapshot.Head.Number, func(all []history.Item) []history.Item { return all })
 	if err != nil {
 		return Proof{}, err
 	}

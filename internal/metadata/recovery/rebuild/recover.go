@@ -47,6 +47,7 @@ func Recover(ctx context.Context, logger *slog.Logger, c *catalog.Catalog, bucke
 		return errors.New("catalog epochs count from 1")
 	}
 	r := recovery{catalog: c, bucket: history.Insistent{Bucket: bucket}, epoch: epoch, last: math.MaxUint64, notes: notes, logger: logger}
+	r.finder = newFinder(r.bucket)
 	return r.run(ctx)
 }
 
@@ -93,6 +94,7 @@ type recovery struct {
 	epoch   uint64
 	notes   []Noted
 	logger  *slog.Logger // a trial needs none
+	finder  *finder      // nor this
 	last    uint64       // the entry after which to stop, if the log goes further
 	trial   bool         // the catalog will not serve, and nothing is written to the bucket
 	// cancellations are what the earlier rounds of a trial have found.
@@ -159,6 +161,8 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m checkpoint.Mani
 // replay applies the log's entries after head, in batches whose size follows the bucket's speed, and then opens the
 // catalog. If a new checkpoint overtakes it, it returns nil without opening, and run starts again from that one.
 func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, head catalog.Head) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	known, err := r.prepare(ctx)
 	if err != nil {
 		return err
@@ -167,16 +171,15 @@ func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, hea
 	if err != nil {
 		return err
 	}
-	first := firstReplayBatch
+	batch := batchesFrom(firstReplayBatch)
 	if r.isView() { // which somebody at a terminal waits for
-		first = maxReplayBatch / 4
+		batch = batchesFrom(maxReplayBatch / 4)
 	}
-	var took time.Duration
-	for batch := first; ; batch = nextBatch(batch, took) {
-		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
+	for {
+		count := int(min(uint64(batch.size), r.last-min(r.last, head.Number)))
 		began := time.Now()
-		run, err := history.Fetch(ctx, newHedgeLimiter(r.bucket), head.Number+1, count, known.Number)
-		took = time.Since(began)
+		run, err := history.FetchMany(ctx, newHedgeLimiter(ctx, r.bucket), head.Number+1, count, known.Number)
+		batch.note(time.Since(began))
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return err
 		}
@@ -213,7 +216,7 @@ func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, hea
 				return err
 			}
 			if goesOn {
-				batch = 1
+				batch = batchesFrom(firstReplayBatch)
 				continue
 			}
 		}

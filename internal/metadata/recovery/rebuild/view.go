@@ -55,6 +55,7 @@ func OpenViewOf(ctx context.Context, bucket backing.Bucket, wanted catalog.Range
 }
 
 func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
+	bucket = backing.WithRejectionsRepeated(bucket)
 	kv, err := tables.NewScratch(ctx, bucket, checkpoint.Manifest{})
 	return &View{Catalog: catalog.New(kv), kv: kv, bucket: bucket, cancellations: catalog.NewCancellations()}, err
 }
