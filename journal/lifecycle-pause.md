@@ -36,3 +36,5 @@ It believes "none" only from a bucket that has a start, and so not from an empty
 
 A bucket that is put back while the members' disks are wiped too looks like any restart, so its rules run. Salvage needs no pause, since it drops all rules.
 A store that has lost every key under `epoch-starts/` expires nothing, and is paused at its next rebuild.
+
+[Three gaps in this](bugs/rules-run-on-a-restored-store.md) were closed later: the collector now looks again before it deletes, and members recognise most plain copies.

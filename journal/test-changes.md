@@ -2549,3 +2549,11 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | test | change | checked |
 | --- | --- | --- |
 | `TestBatchesYieldToSingleWritesButNotForEver` | Its last step demanded that a batch which has waited for 3 s take the whole entry, and so that a single write wait behind all of its backlog, which [is the bug](bugs/one-user-fills-the-leaders-queue.md). It now demands the single write and 999 of the batch | not yet |
+
+## The pause of a backup's rules, and the export of a missing key
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestOnlyTheFirstOpeningOfABackupPauses` | The function that it called is now a step of the rebuild. `TestOnlyTheFirstOpeningOfABackupPausesEvenIfItsManifestComesLate` has its three buckets, through a real rebuild, and adds a late manifest | not yet |
+| `TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild` | It demanded that the export after the rebuild succeed, which [is the bug](bugs/late-members-claim-is-ignored.md). It now demands the same failure as before the rebuild | not yet |
+| the testers' cases of a catalog that was replaced while it ran | One whose old members answer is now refused at the takeover, and then shows nothing more. `TestACatalogThatMissedItsReplacementExits`, and the upgrade tests that stop the old members by a signal, keep an old catalog that cannot be asked. None of them changed | not yet |

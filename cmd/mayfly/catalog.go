@@ -19,9 +19,12 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/identity/lineage"
 	"mayfly/internal/metadata/member"
 	"mayfly/internal/metadata/member/handover"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/metadata/witness"
+	"mayfly/internal/object"
 )
 
 type catalogCommand struct {
@@ -162,9 +165,27 @@ func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, 
 		Lead: func(ctx context.Context, records catalog.KV, store identity.Store) {
 			host.Lead(ctx, catalogIn(records, store))
 		},
+		HonourClaims: func(ctx context.Context, records catalog.KV, store identity.Store, claims lineage.Claims) error {
+			return honourClaims(ctx, logger, host, catalogIn(records, store), bucket, claims)
+		},
 		Commit: host.Serve,
 		Peers:  server,
 	}
+}
+
+// honourClaims puts in doubt the keys whose writes the rebuild has cancelled, although they have these claims.
+func honourClaims(ctx context.Context, logger *slog.Logger, host *commitlog.Host, c *catalog.Catalog, bucket backing.Bucket, claims lineage.Claims) error {
+	doubts, err := rebuild.DoubtsFor(ctx, c, bucket, claims.At, claims.Intents)
+	if err != nil || len(doubts) == 0 {
+		return err
+	}
+	logger.Error("the bucket lacks bytes of writes that may have been acknowledged, so their keys are put in doubt", "keys", len(doubts))
+	outcome, err := host.Submit(ctx, commitlog.Offer{Store: c.Store(), Commands: doubts})
+	undecided := func(r catalog.Result) bool { return r.Expired || r.Refusal == object.ErrOvertaken }
+	if err == nil && (outcome.Busy || slices.ContainsFunc(outcome.Results, undecided)) {
+		return object.ErrBusy
+	}
+	return err
 }
 
 func catalogIn(records catalog.KV, store identity.Store) *catalog.Catalog {

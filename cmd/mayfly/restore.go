@@ -9,7 +9,6 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/export"
-	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -60,7 +59,7 @@ func (c *restoreCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.New("nothing was changed: pass --accept-loss to have the members serve " + served)
 	}
 	if !isNew { // first, since waiting members go on as soon as the restore is recorded
-		if err := gc.PauseLifecycle(ctx, bucket); err != nil {
+		if err := identity.PauseLifecycle(ctx, bucket); err != nil {
 			return err
 		}
 		served += ", with its lifecycle rules paused until `mayfly lifecycle resume`"

@@ -13,7 +13,6 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
-	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/member"
 	"mayfly/internal/metadata/recovery/rebuild"
@@ -38,13 +37,12 @@ func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.B
 // rebuild is rebuild.Recover for a store of any format.
 func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []rebuild.Noted) error {
 	head, err := into.Head(ctx)
-	if err == nil && head == (catalog.Head{}) { // otherwise an earlier call has got beyond this
+	// An earlier call may have met a copy that had not ended, so only one that has found some history has got beyond this.
+	if err == nil && head.Number == 0 && head.Loading == "" && !head.Ready {
 		var first errgroup.Group // no backup needs a migration, so at most one of the two has work to do
 		first.Go(func() error { return backup.StopBackups(ctx, history.Insistent{Bucket: bucket}) })
 		first.Go(func() error { return migration.Run(ctx, bucket, member.NewScratch(c.Dir), epoch, notes...) })
-		if err = first.Wait(); err == nil {
-			err = gc.PauseLifecycleOfBackup(ctx, history.Insistent{Bucket: bucket})
-		}
+		err = first.Wait()
 	}
 	if errors.Is(err, rebuild.ErrIncomplete) {
 		return errors.Join(err, into.SetObstacle(ctx, head, err.Error()))

@@ -80,7 +80,7 @@ type doubts struct{ presumed, missing func(key string) }
 func unheard() doubts { return doubts{func(string) {}, func(string) {}} }
 
 // ErrPresumed ends an export that has visited every key.
-var ErrPresumed = errors.New("the versions of some keys are only presumed: run this again once the store serves, or pass --accept-presumed if all its nodes have ended")
+var ErrPresumed = errors.New("the versions of some keys are only presumed: run this again once the store serves and names no key as missing, or pass --accept-presumed")
 
 // List is Objects for what Run would export, and like that fails if a version is presumed.
 func List(ctx context.Context, cfg Config, visit func(object.Version) error) error {
@@ -194,19 +194,16 @@ func (s source) scan(ctx context.Context, way course, visit func(catalog.Pair) e
 	return nil
 }
 
-// nameMissing tells of the keys whose first writes lack bytes. If the log has yet to cancel one, its absence is only presumed.
+// nameMissing tells of the keys whose first writes lack bytes. Such a write may have been acknowledged, so its absence is only presumed.
 func (s source) nameMissing(ctx context.Context, r catalog.Range) error {
 	snapshot, err := s.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	missing, err := snapshot.MissingKeys(ctx, r)
-	undecided := s.undecided()
 	for _, k := range missing {
 		s.missing(k.Key)
-		if _, presumed := undecided[catalog.VersionRecords(k.Bucket, k.Key).From]; presumed {
-			s.presumed(k.Key)
-		}
+		s.presumed(k.Key)
 	}
 	return err
 }

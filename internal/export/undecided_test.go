@@ -71,7 +71,6 @@ func TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild(t *testing.T) {
 		r.wantedEnd = ErrPresumed
 		r.export("")
 		must(t, rebuild.Recover(t.Context(), slog.New(slog.DiscardHandler), catalog.New(memkv.New()), r.source, 2))
-		r.wantedEnd = nil
 		r.export("")
 		if !slices.Equal(named, []string{"k", "k"}) {
 			t.Errorf("the two exports name %q", named)

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -123,7 +124,7 @@ func (w *Write) CreateBucket(ctx context.Context, b object.Bucket) error {
 	if !errors.Is(err, object.ErrUploadsRemain) {
 		return err
 	}
-	if err := w.store.dropAbandoned(ctx, b.Name); err != nil {
+	if err := w.store.dropAbandoned(ctx, b.Name, longestDropBeforeCreate); err != nil {
 		return err
 	}
 	return w.commit(ctx, catalog.CreateBucket{Bucket: b})
@@ -172,16 +173,26 @@ func (w *Write) DeleteBucket(ctx context.Context, b object.BucketRef) error {
 		return err
 	}
 	// The bucket is gone whatever happens here. The collector drops what this leaves.
-	_ = w.store.dropAbandoned(ctx, b.Name)
+	_ = w.store.dropAbandoned(ctx, b.Name, longestDropAfterDelete)
 	return nil
 }
 
-// dropAbandoned gives up the uploads that were open when a bucket was deleted.
-func (s *Store) dropAbandoned(ctx context.Context, bucket string) error {
-	for {
+// A bucket may have had any number of open uploads, and its client must not wait for them all. A DeleteBucket has nothing
+// to wait for. A CreateBucket cannot succeed before they are gone, but each of its attempts drops more.
+const (
+	longestDropAfterDelete  = time.Second
+	longestDropBeforeCreate = 10 * time.Second
+)
+
+// dropAbandoned gives up the uploads that were open when a bucket was deleted. It returns object.ErrBusy if some are left after so long.
+func (s *Store) dropAbandoned(ctx context.Context, bucket string, limit time.Duration) error {
+	for began := time.Now(); ; {
 		drops, err := s.catalog.Abandoned(ctx, bucket)
 		if err != nil || len(drops) == 0 {
 			return err
+		}
+		if time.Since(began) > limit {
+			return fmt.Errorf("%w: the uploads of the last bucket of this name are still being dropped", object.ErrBusy)
 		}
 		results, err := s.log.CommitAll(ctx, drops)
 		for _, result := range results {

@@ -696,3 +696,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A few 403s or 404s kept a rebuild from ending](stray-rejections-stop-a-rebuild.md)
 - [A rebuild amid copies of a large object took minutes](rebuild-repeats-its-searches.md)
 - [One user's bulk deletes, or appends to long files, got the other users' writes refused](one-user-fills-the-leaders-queue.md)
+- [`fsck` and `export` reported a lost checkpoint on a sound store](view-keeps-to-replaced-tables.md)
+- [Lifecycle rules deleted restored objects, in three ways](rules-run-on-a-restored-store.md)
+- [A catalog that had only lost the bucket could be replaced, and served stale reads](replaced-catalog-within-reach.md)
+- [A new key whose bytes were lost was a plain 404, although a late member had its claim](late-members-claim-is-ignored.md)
+- [DeleteBucket was silent for a minute behind 250,000 open uploads](delete-bucket-waits-for-its-uploads.md)

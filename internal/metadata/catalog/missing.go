@@ -58,6 +58,12 @@ func (s *state) forgetLongMissing() {
 	}
 }
 
+// NamesAsMissing reports whether the entry is the verdict that has cancelled an intent, and has named its key.
+func (e *Entry) NamesAsMissing(in Intent) bool {
+	record, _ := e.lookup(missingKey(in.Bucket, in.Key))
+	return record != nil && e.Ends(in.ID)
+}
+
 // MissingKeys returns those whose versions would be among some records, in order.
 func (s *Snapshot) MissingKeys(ctx context.Context, among Range) (keys []MissingKey, _ error) {
 	err := s.each(ctx, under(missingKeys), func(p Pair) error {

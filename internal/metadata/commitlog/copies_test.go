@@ -127,7 +127,7 @@ func openEpoch(t *testing.T, bucket backing.Bucket) uint64 {
 	must(t, err)
 	record, err := epochs.Append(t.Context(), bucket, identity.EpochRecord{})
 	must(t, err)
-	_, err = identity.MarkOpened(t.Context(), bucket, record.Epoch)
+	_, err = identity.MarkOpened(t.Context(), bucket, "b", record.Epoch)
 	must(t, err)
 	return record.Epoch
 }

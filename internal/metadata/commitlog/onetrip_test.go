@@ -230,3 +230,43 @@ func TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere(t *testing.T) {
 		}
 	})
 }
+
+func TestAClaimThatComesAfterTheRebuildPutsItsKeyInDoubt(t *testing.T) {
+	for _, c := range []struct {
+		name                      string
+		claimed, deleted, inDoubt bool
+	}{{"its own claim", true, false, true}, {"another write's claim", false, false, false}, {"a delete that overtakes it", true, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := t.Context()
+			r, w := newDirectWriter(t)
+			_, err := w.put("other")
+			must(t, err)
+			note := r.Notes.Noted()
+			time.Sleep(time.Second)
+			written, err := w.put("k")
+			must(t, err)
+			if c.claimed {
+				note = r.Notes.Noted()
+			}
+			bucket := without(t, r, written.Blobs[0].SegmentKeys()...)
+			next := rebuilt(t, bucket)
+			doubts, err := rebuild.DoubtsFor(ctx, next, bucket, note.Number, note.Claims)
+			must(t, err)
+
+			log := storetest.StartLog(t, next, bucket).Log
+			if c.deleted {
+				w.Gateway = storetest.NewGateway(store.Config{Catalog: next, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
+				must(t, w.Delete(ctx, w.bucket, "k", object.Condition{}))
+			}
+			for _, doubt := range doubts {
+				_, err := log.CommitFenced(ctx, doubt.Fence, commitlog.BytesCheck{}, []catalog.Command{doubt})
+				must(t, err)
+			}
+			found, err := next.Lookup(ctx, w.bucket, "k")
+			must(t, err)
+			if found.Version.InDoubt() != c.inDoubt {
+				t.Errorf("with %s, the key holds %+v", c.name, found.Version)
+			}
+		})
+	}
+}

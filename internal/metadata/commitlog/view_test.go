@@ -277,3 +277,30 @@ func TestAViewOfAStoppedStoreHasAnUnmarkedEntryThatHasLostItsOriginal(t *testing
 		must(t, errors.Join(err, view.Close()))
 	})
 }
+
+func TestAViewWhoseLogIsPastANewCheckpointMovesToItsTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), checkpointed(t)
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "create" && strings.HasPrefix(c.Key, history.ManifestPrefix) {
+				return backingtest.Fail
+			}
+			return backingtest.None
+		})
+		grow(t, r, 20_000)
+		view, err := rebuild.OpenView(ctx, r.Backing)
+		must(t, err)
+		defer view.Close()
+		before := view.Tables().Base()
+		r.Backing.SetHook(nil)
+		time.Sleep(time.Minute)
+		if left := under(r, before.Folder); len(left) > 0 {
+			t.Fatalf("no checkpoint has replaced %q", left)
+		}
+		must(t, view.Advance(ctx))
+		if view.Tables().Base().Folder == before.Folder {
+			t.Fatal("the view keeps to tables that are gone")
+		}
+		same(t, r.Catalog, view.Catalog)
+	})
+}

@@ -68,7 +68,7 @@ func (c *Collector) expire(ctx context.Context) error {
 	for {
 		unfinished, err := c.expireRound(ctx)
 		if err != nil || !unfinished || !c.cfg.Upkeep.Leads() {
-			return err
+			return unlessPaused(err)
 		}
 	}
 }
@@ -81,11 +81,16 @@ func (c *Collector) expireRound(ctx context.Context) (unfinished bool, _ error) 
 	if err := c.dropAbandoned(ctx, snapshot); err != nil {
 		return false, err
 	}
-	if paused, err := c.isPaused(ctx, snapshot.Head.Opening); paused {
+	if err := c.checkNoPause(ctx, snapshot.Head.Opening, forTheOpening); err != nil {
 		return false, err
 	}
 	today := calendar{now: c.cfg.Clock.Earlier(), day: c.scaled(24*time.Hour, time.Second)}
 	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
+		if len(b.Lifecycle) > 0 { // so that status shows a new pause before anything falls due
+			if err := c.mayDelete(ctx); err != nil {
+				return err
+			}
+		}
 		for _, inHours := range []bool{true, false} {
 			set := ruleSet{bucket: b.BucketRef, inHours: inHours}
 			if err := c.takeTurn(ctx, set, b, today); err != nil {
@@ -96,6 +101,11 @@ func (c *Collector) expireRound(ctx context.Context) (unfinished bool, _ error) 
 		return c.abortUploads(ctx, b, today)
 	})
 	return unfinished, err
+}
+
+// mayDelete returns nil if a rule may delete something now.
+func (c *Collector) mayDelete(ctx context.Context) error {
+	return c.checkNoPause(ctx, c.cfg.Catalog.LastOpening(), pauseUnseenFor)
 }
 
 // ruleSet is those of a bucket's rules that count hours, or that abort uploads, or the others.
@@ -163,7 +173,7 @@ func (c *Collector) expireObjects(ctx context.Context, b object.Bucket, today ca
 	var turnEnds time.Time
 	first := scan.next
 	scan.next = ""
-	deletes := batch{log: c.cfg.CommitLog, done: &c.expired}
+	deletes := batch{log: c.cfg.CommitLog, done: &c.expired, allowed: c.mayDelete}
 	for _, prefix := range expiringPrefixes(b.Lifecycle) {
 		err := c.cfg.Catalog.VersionsFrom(ctx, b.Name, prefix, first, func(v object.Version) error {
 			if turnEnds.IsZero() { // only now, so that it gets on however slow the catalog is
@@ -201,7 +211,7 @@ func (c *Collector) abortUploads(ctx context.Context, b object.Bucket, today cal
 	if err != nil {
 		return err
 	}
-	aborts := batch{log: c.cfg.CommitLog, done: &c.aborted}
+	aborts := batch{log: c.cfg.CommitLog, done: &c.aborted, allowed: c.mayDelete}
 	kept, anyDue := 0, false
 	err = snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
 		if !today.aborts(b.Lifecycle, u) {
@@ -221,9 +231,9 @@ func (c *Collector) abortUploads(ctx context.Context, b object.Bucket, today cal
 	return aborts.flush(ctx)
 }
 
-// dropAbandoned finishes the work of a gateway that failed just after it deleted a bucket.
+// dropAbandoned finishes the work of a gateway that has deleted a bucket, and has failed or run out of time.
 func (c *Collector) dropAbandoned(ctx context.Context, snapshot *catalog.Snapshot) error {
-	drops := batch{log: c.cfg.CommitLog, done: &c.aborted}
+	drops := batch{log: c.cfg.CommitLog, done: &c.aborted, allowed: func(context.Context) error { return nil }}
 	err := snapshot.Abandoned(ctx, func(drop catalog.DropUpload) error { return drops.add(ctx, drop) })
 	if err != nil {
 		return err
@@ -239,6 +249,8 @@ type batch struct {
 	log  Log
 	done *atomic.Int64
 	ops  []catalog.Op
+	// allowed is asked before each commit.
+	allowed func(context.Context) error
 }
 
 func (b *batch) add(ctx context.Context, op catalog.Op) error {
@@ -252,6 +264,9 @@ func (b *batch) add(ctx context.Context, op catalog.Op) error {
 func (b *batch) flush(ctx context.Context) error {
 	if len(b.ops) == 0 {
 		return nil
+	}
+	if err := b.allowed(ctx); err != nil {
+		return err
 	}
 	results, err := b.log.CommitAll(ctx, b.ops)
 	b.ops = nil

@@ -1,52 +1,33 @@
 package gc
 
-// When an old state of the store comes back, its lifecycle rules come with it, and its objects have aged meanwhile. The bucket
-// may hold their only copy, and a rule that was too wide may be the very reason for the restore. So no rule runs there
-// until the operator says so. See journal/lifecycle-pause.md.
-//
-// A pause is an object in the bucket, and so outlasts restarts, checkpoints and rebuilds. It is stored before the catalog opens.
-// Each has a name of its own, so a resume that arrives late cannot end a later one.
+// This file is how the collector obeys a pause of the lifecycle rules (identity/pause.go).
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
+	"math"
 	"sync"
+	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 )
 
-const pausePrefix = "epochs/-lifecycle-paused-"
+// pauseUnseenFor is for how long rules may go on deleting after a look that has found no pause. `mayfly restore` can store one at any time.
+const pauseUnseenFor = time.Second
 
-// PauseLifecycle keeps every lifecycle rule from running, from the catalog's next opening until Collector.ResumeLifecycle.
-func PauseLifecycle(ctx context.Context, bucket backing.Bucket) error {
-	note := "An earlier state of this store has come back, so its lifecycle rules are paused. See mayfly lifecycle --help.\n"
-	return bucket.Put(ctx, pausePrefix+rand.Text(), backing.AnyEncryption, []byte(note))
-}
-
-// PauseLifecycleOfBackup is for members that are about to rebuild from a bucket of this format. If it has a
-// checkpoint, and yet no rebuild has ever noted a start, it is a backup, whichever release has written it.
-func PauseLifecycleOfBackup(ctx context.Context, bucket backing.Bucket) error {
-	starts, err := history.ListNumbers(ctx, bucket, history.StartPrefix, 1)
-	if err != nil || len(starts) > 0 {
-		return err
-	}
-	if key, err := history.NewestKey(ctx, bucket); err != nil || key == "" {
-		return err
-	}
-	return PauseLifecycle(ctx, bucket)
-}
+var errPaused = errors.New("the lifecycle rules are paused")
 
 // listPauses does not believe an empty server, or a copy of the backup that nobody has opened.
 func listPauses(ctx context.Context, bucket backing.Bucket) (keys []string, err error) {
 	if _, opened, err := backing.First(ctx, bucket, history.StartPrefix); !opened {
 		return nil, cmp.Or(err, errors.New("this gateway finds no opened store in its bucket"))
 	}
-	err = backing.Walk(ctx, bucket, pausePrefix, "", func(e backing.Entry) error {
+	err = backing.Walk(ctx, bucket, identity.PausePrefix, "", func(e backing.Entry) error {
 		keys = append(keys, e.Key)
 		return nil
 	})
@@ -69,13 +50,12 @@ type BucketRule struct {
 // pauseWatch is what the collector last saw of the pause.
 type pauseWatch struct {
 	mu sync.Mutex
-	// runsIn is an opening of the catalog that was found to have no pause. None can begin before the next.
-	runsIn *catalog.Opening
-	paused bool
-	rules  int // that the pause holds back
+	// The last look began at lookedAt, in this opening of the catalog.
+	lookedAt time.Time
+	opening  catalog.Opening
+	paused   bool
+	rules    int // that the pause holds back
 }
-
-func (w *pauseWatch) runs(o catalog.Opening) bool { return w.runsIn != nil && *w.runsIn == o }
 
 // Lifecycle asks the bucket and the catalog.
 func (c *Collector) Lifecycle(ctx context.Context) (l Lifecycle, _ error) {
@@ -114,6 +94,7 @@ func (c *Collector) ResumeLifecycle(ctx context.Context) error {
 	c.pause.mu.Lock()
 	defer c.pause.mu.Unlock()
 	c.pause.paused = false
+	c.pause.lookedAt = time.Time{}
 	return nil
 }
 
@@ -133,33 +114,45 @@ func (c *Collector) watchPause(ctx context.Context) error {
 		return nil
 	}
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
-	if err == nil {
-		_, err = c.isPaused(ctx, snapshot.Head.Opening)
+	if err != nil {
+		return err
 	}
-	return err
+	return unlessPaused(c.checkNoPause(ctx, snapshot.Head.Opening, forTheOpening))
 }
 
-// isPaused asks the bucket only until it has found no pause in this opening of the catalog.
-func (c *Collector) isPaused(ctx context.Context, opening catalog.Opening) (bool, error) {
-	c.pause.mu.Lock()
-	runs := c.pause.runs(opening)
-	c.pause.mu.Unlock()
+// forTheOpening believes a look for as long as the catalog is not rebuilt, which is enough where nothing is about to be deleted.
+const forTheOpening = math.MaxInt64
+
+// checkNoPause returns errPaused if there is one. It asks the bucket, unless it has found none in this opening, within so long.
+func (c *Collector) checkNoPause(ctx context.Context, opening catalog.Opening, within time.Duration) error {
+	w, began := &c.pause, time.Now()
+	w.mu.Lock()
+	runs := !w.paused && !w.lookedAt.IsZero() && w.opening == opening && began.Sub(w.lookedAt) < within
+	w.mu.Unlock()
 	if runs {
-		return false, nil
+		return nil
 	}
 	l, err := c.Lifecycle(ctx)
 	if err != nil {
-		return true, err
+		return err
 	}
-	c.pause.mu.Lock()
-	defer c.pause.mu.Unlock()
-	if c.pause.runs(opening) { // a later look has overtaken this one
-		return false, nil
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !began.Before(w.lookedAt) { // or else a later look has overtaken this one
+		w.lookedAt = began
+		w.opening = opening
+		w.paused = l.Paused
+		w.rules = len(l.Rules)
 	}
-	c.pause.paused = l.Paused
-	c.pause.rules = len(l.Rules)
-	if !l.Paused {
-		c.pause.runsIn = &opening
+	if l.Paused {
+		return errPaused
 	}
-	return l.Paused, nil
+	return nil
+}
+
+func unlessPaused(err error) error {
+	if errors.Is(err, errPaused) {
+		return nil
+	}
+	return err
 }

@@ -8,7 +8,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/cluster/rpc"
-	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 )
 
@@ -16,8 +16,8 @@ func TestNoRuleRunsUntilThePauseIsEnded(t *testing.T) {
 	r := newRig(t)
 	r.put("k", nil)
 	r.setRules(object.Rule{ExpireOn: time.Unix(1, 0)}, object.Rule{ExpireAfterDays: 1, Disabled: true})
-	r.must(PauseLifecycle(t.Context(), r.Backing))
-	r.must(PauseLifecycle(t.Context(), r.Backing)) // as a second restore does
+	r.must(identity.PauseLifecycle(t.Context(), r.Backing))
+	r.must(identity.PauseLifecycle(t.Context(), r.Backing)) // as a second restore does
 
 	r.collector.cfg.Bucket = backingtest.New()
 	if r.collector.expire(t.Context()) == nil {
@@ -38,21 +38,17 @@ func TestNoRuleRunsUntilThePauseIsEnded(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstOpeningOfABackupPauses(t *testing.T) {
-	checkpoint, start := history.Numbered(history.ManifestPrefix, 7), history.Numbered(history.StartPrefix, 8)
-	for _, c := range []struct {
-		keys   []string
-		pauses bool
-	}{{nil, false}, {[]string{checkpoint}, true}, {[]string{checkpoint, start}, false}} {
-		bucket := backingtest.New()
-		for _, key := range c.keys {
-			if err := bucket.Put(t.Context(), key, backing.AnyEncryption, []byte("{}")); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if err := PauseLifecycleOfBackup(t.Context(), bucket); err != nil || (len(bucket.Keys()) > len(c.keys)) != c.pauses {
-			t.Errorf("%q has become %q: %v", c.keys, bucket.Keys(), err)
-		}
+func TestAPauseThatBeginsBesideARunningCatalogStopsTheRules(t *testing.T) {
+	r := newRig(t)
+	r.setRules(object.Rule{ExpireOn: time.Unix(1, 0)})
+	r.expire()
+	r.put("k", nil)
+	r.must(identity.PauseLifecycle(t.Context(), r.Backing))
+	r.collector.pause.lookedAt = time.Now().Add(-pauseUnseenFor)
+	r.expire()
+	r.expectKeys("k")
+	if paused, rules := r.collector.LifecyclePause(); !paused || rules != 1 {
+		t.Errorf("paused is %v, for %d rules", paused, rules)
 	}
 }
 

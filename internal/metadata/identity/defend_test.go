@@ -29,7 +29,7 @@ func TestAGatewayServesNothingFromACatalogThatWasReplaced(t *testing.T) {
 	for _, want := range []error{nil, catalog.ErrReplaced} { // the rig's epoch is the first
 		epochs, readErr := identity.ReadEpochs(t.Context(), r.Backing)
 		_, appendErr := epochs.Append(t.Context(), r.Backing, identity.EpochRecord{})
-		_, openErr := identity.MarkOpened(t.Context(), r.Backing, epochs.Last.Epoch+1)
+		_, openErr := identity.MarkOpened(t.Context(), r.Backing, "b", epochs.Last.Epoch+1)
 		if err := errors.Join(readErr, appendErr, openErr, identity.Defend(t.Context(), r.Backing, r.Catalog)); err != nil {
 			t.Fatal(err)
 		}

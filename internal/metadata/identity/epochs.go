@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog/codec"
@@ -70,9 +71,10 @@ type Epochs struct {
 	// Restores name the times that the operator has accepted the bucket as it was. See RecordRestore.
 	Restores []Restore
 
-	lastKey string
-	records []string // the keys of all records and their copies, the newest first
-	newest  uint64   // the highest epoch that has one
+	lastKey     string
+	records     []string  // the keys of all records and their copies, the newest first
+	guardStored time.Time // the bucket's date for guardKey
+	newest      uint64    // the highest epoch that has one
 }
 
 // LastKey is where the bucket holds Last.
@@ -97,6 +99,10 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, _ error) 
 
 func (e *Epochs) add(listed []backing.Entry) {
 	for _, entry := range listed {
+		if entry.Key == guardKey {
+			e.guardStored = entry.Modified
+			continue
+		}
 		if strings.HasPrefix(entry.Key, challengePrefix) {
 			e.Challenges = append(e.Challenges, entry.Key)
 			continue
@@ -199,8 +205,9 @@ func CheckVacant(ctx context.Context, bucket backing.Bucket) error {
 		"finish copying it or backing it up, check the order of --backing-endpoint, or empty it", listed[found].Key)
 }
 
-// MarkOpened records that an epoch has had a leader, and returns its epoch record.
-func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (record EpochRecord, err error) {
+// MarkOpened records that an epoch has had a leader in the bucket of that name, and returns its epoch record.
+// If the last epoch was opened in a bucket of which this one is a copy, it first pauses the lifecycle rules.
+func MarkOpened(ctx context.Context, bucket backing.Bucket, name string, epoch uint64) (record EpochRecord, err error) {
 	body, err := bucket.Get(ctx, epochKey(epoch))
 	if err == nil {
 		record, err = parseRecord(body)
@@ -208,8 +215,12 @@ func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (recor
 	if err == nil {
 		err = placeGuard(ctx, bucket)
 	}
+	var here site
 	if err == nil {
-		err = create(ctx, bucket, epochKey(epoch)+openedSuffix, record)
+		here, err = pauseIfCopy(ctx, bucket, name, epoch)
+	}
+	if err == nil {
+		err = create(ctx, bucket, epochKey(epoch)+openedSuffix, openedRecord{record, here})
 	}
 	if err != nil && !errors.Is(err, backing.ErrExists) {
 		return record, fmt.Errorf("open epoch %d: %w", epoch, err)
@@ -223,7 +234,7 @@ func Challenge(ctx context.Context, bucket backing.Bucket) (key string, err erro
 	return key, bucket.Create(ctx, key, []byte("A catalog that is alive deletes this object.\n"))
 }
 
-func create(ctx context.Context, bucket backing.Bucket, key string, record EpochRecord) error {
+func create(ctx context.Context, bucket backing.Bucket, key string, record any) error {
 	body, err := json.Marshal(record)
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func TestNoStoreIsFoundedOnPartOfAnother(t *testing.T) {
 func TestADamagedEpochRecordIsPassedOver(t *testing.T) {
 	ctx := t.Context()
 	bucket := newStore(t)
-	first, err := identity.MarkOpened(ctx, bucket, 1)
+	first, err := identity.MarkOpened(ctx, bucket, "b", 1)
 	must(t, err)
 	must(t, bucket.Put(ctx, "epochs/4294967294", backing.AnyEncryption))
 	must(t, bucket.Put(ctx, "epochs/4294967293", backing.AnyEncryption, []byte(`{"format": 3, "sto`)))
@@ -55,7 +55,7 @@ func TestNoFlippedBitInAnEpochRecordChangesWhatIsRead(t *testing.T) {
 	const key = "epochs/4294967294"
 	ctx := t.Context()
 	bucket := newStore(t)
-	want, err := identity.MarkOpened(ctx, bucket, 1)
+	want, err := identity.MarkOpened(ctx, bucket, "b", 1)
 	must(t, err)
 	sound, err := bucket.Get(ctx, key)
 	must(t, err)
@@ -73,7 +73,7 @@ func TestAnEpochRecordThatTheServerCannotReadIsReadFromItsCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		bucket := newStore(t)
-		want, err := identity.MarkOpened(ctx, bucket, 1)
+		want, err := identity.MarkOpened(ctx, bucket, "b", 1)
 		must(t, err)
 		way := startNode(t, addressOf(startServer(t, bucket)))
 		bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
@@ -92,7 +92,7 @@ func TestAnEpochRecordThatTheServerCannotReadIsReadFromItsCopy(t *testing.T) {
 func TestTheFirstReleaseDoesNotTakeAnUpgradedStoresID(t *testing.T) {
 	ctx := t.Context()
 	bucket := newStore(t)
-	upgraded, err := identity.MarkOpened(ctx, bucket, 1)
+	upgraded, err := identity.MarkOpened(ctx, bucket, "b", 1)
 	must(t, err)
 	must(t, bucket.Put(ctx, "epochs/4294967293", backing.AnyEncryption, []byte(`{"epoch":2,"members":["a"]}`)))
 	must(t, bucket.Put(ctx, "epochs/4294967292", backing.AnyEncryption, []byte(`{"epoch":3,"members":["a"]}`)))
@@ -110,7 +110,7 @@ func TestTheFirstReleaseDoesNotTakeAnUpgradedStoresID(t *testing.T) {
 func TestTheFirstReleaseWritesNoEpochRecordIntoThisStore(t *testing.T) {
 	ctx := t.Context()
 	bucket := newStore(t)
-	_, err := identity.MarkOpened(ctx, bucket, 1)
+	_, err := identity.MarkOpened(ctx, bucket, "b", 1)
 	must(t, err)
 	page, err := bucket.List(ctx, "epochs/", "")
 	must(t, err)

@@ -12,7 +12,7 @@ import (
 
 func TestShortPagesHideNothingOfAStore(t *testing.T) {
 	ctx, bucket := t.Context(), newStore(t)
-	_, err := identity.MarkOpened(ctx, bucket, 1)
+	_, err := identity.MarkOpened(ctx, bucket, "b", 1)
 	must(t, err)
 	_, err = identity.Challenge(ctx, bucket)
 	must(t, errors.Join(err, identity.NoteServers(ctx, bucket, 1), identity.NoteServers(ctx, bucket, 2)))

@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/identity/lineage"
 )
 
 // Appender is the commit log's part of a member's process. The member tells it when to
@@ -23,6 +24,9 @@ type Appender struct {
 	Lead func(ctx context.Context, records catalog.KV, store identity.Store)
 	// Commit answers memberclient.Client.Commit, on the client port.
 	Commit func(ctx context.Context, request []byte) ([]byte, error)
+	// HonourClaims is given the claims that this member has noted of an earlier catalog, once the present one serves.
+	// It is called again after an error.
+	HonourClaims func(ctx context.Context, records catalog.KV, store identity.Store, claims lineage.Claims) error
 	// Peers answers the other members' calls of package rpc, on the peer port.
 	Peers http.Handler
 }
@@ -80,6 +84,20 @@ func (l *incarnation) admit(ctx context.Context, s *server, appender *Appender) 
 	}
 	if err := appender.Admit(ctx, store); err != nil {
 		l.member.fail(err)
+	}
+}
+
+// honourClaims sees to the claims of a note that the rebuild may not have heard of, because this member came too late.
+func (l *incarnation) honourClaims(ctx context.Context, s *server, appender *Appender, note *lineage.Note) {
+	client := s.localClient()
+	defer client.Close()
+	store, known := awaitStore(ctx, client)
+	for _, n := range note.Each() {
+		for left := known && n.Store == store.ID && len(n.Claims.Intents) > 0; left; {
+			head, err := catalog.New(s.records).Head(ctx)
+			done := err == nil && head.Ready && (head.Opening == n.Opening || appender.HonourClaims(ctx, s.records, store, n.Claims) == nil)
+			left = !done && sleep.For(ctx, maxRebuildPause)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
@@ -31,7 +32,8 @@ import (
 //  2. Addresses can repeat in another network, and an operator can be mistaken. So founders
 //     that were not in the last epoch first leave a challenge in the bucket, and wait. A live
 //     catalog's members and gateways delete every challenge that they see, and then the founders exit.
-//  3. A catalog that was paused or cut off misses the challenge. When it comes back it finds
+//     They also exit if an old member, which may have lost the bucket, answers at its address that it has a leader.
+//  3. A catalog that was paused or cut off from both misses that. When it comes back it finds
 //     that a later epoch has been opened, and exits. Until then it can commit nothing (history/takeover.go).
 //
 // For example, staging is started with production's bucket. If its members have other
@@ -130,6 +132,28 @@ func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) e
 	return fmt.Errorf("%w: the catalog of epoch %d is alive, and has answered through the bucket", errSecondCatalog, epochs.Opened)
 }
 
+// checkOldMembers returns errSecondCatalog if a member of the catalog that this one would replace says that it has a leader.
+// Silence shows nothing, since the operator has promised just that.
+func (m *Member) checkOldMembers(ctx context.Context, last EpochRecord) error {
+	if mayFollow(last, m.cfg.draft(), false) == nil {
+		return nil
+	}
+	store := m.Status().Store
+	var asking errgroup.Group
+	for _, address := range last.Addresses {
+		if address == m.cfg.Members[m.cfg.Name] || m.cfg.Network.CheckLink(address) != nil {
+			continue
+		}
+		asking.Go(func() error {
+			if s, err := m.statusAt(ctx, address); err != nil || !s.Led || !s.Store.Is(store) || s.Setup == m.cfg.setup() {
+				return nil
+			}
+			return fmt.Errorf("%w: the old catalog of %v is alive, since its member at %s has a leader: stop all its members first", errSecondCatalog, store, address)
+		})
+	}
+	return asking.Wait()
+}
+
 // defend answers any challenges. It returns errSecondCatalog if this epoch has been
 // replaced. Any other error is the bucket's.
 func (l *incarnation) defend(ctx context.Context, etcd clientv3.KV) error {
@@ -165,7 +189,7 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	if err := identity.NoteServers(ctx, l.member.bucket(), len(backing.Servers(cfg.Servers))); err != nil {
 		return err
 	}
-	record, err := identity.MarkOpened(ctx, l.member.bucket(), l.epoch)
+	record, err := identity.MarkOpened(ctx, l.member.bucket(), cfg.Store.Bucket, l.epoch)
 	if err != nil {
 		return err
 	}

@@ -152,6 +152,7 @@ func (l *incarnation) run(ctx context.Context) error {
 
 // startVotersDuties starts the background work of a member that has caught up.
 func (l *incarnation) startVotersDuties(ctx context.Context, s *server, duties *sync.WaitGroup) {
+	note := l.member.notebook.Note() // before it passes on to this catalog
 	duties.Go(func() { l.rebuild(ctx, s) })
 	duties.Go(func() { l.watchBucket(ctx, s) })
 	duties.Go(func() {
@@ -170,6 +171,7 @@ func (l *incarnation) startVotersDuties(ctx context.Context, s *server, duties *
 	duties.Go(func() { s.discardAfterStandstills(ctx) })
 	if appender := l.member.cfg.Appender; appender != nil {
 		duties.Go(func() { l.admit(ctx, s, appender) })
+		duties.Go(func() { l.honourClaims(ctx, s, appender, note) })
 		duties.Go(func() { l.watchLevel(ctx, s) })
 		duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.lead(ctx, s, appender) }) })
 	}

@@ -307,6 +307,9 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 	if err != nil {
 		return nil, err
 	}
+	if err := m.checkOldMembers(ctx, epochs.Last); err != nil {
+		return nil, err
+	}
 	if err := m.checkUpgrade(ctx, epochs); err != nil {
 		return nil, err
 	}

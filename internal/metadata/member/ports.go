@@ -144,7 +144,19 @@ func (m *Member) notePoll(name string, err error) {
 	}
 }
 
-func (m *Member) ask(ctx context.Context, address string) (s Status, err error) {
+// ask returns the status of a member of this catalog.
+func (m *Member) ask(ctx context.Context, address string) (Status, error) {
+	s, err := m.statusAt(ctx, address)
+	if err == nil && s.Format != identity.StoreFormat {
+		err = fmt.Errorf("the member at %s runs a version of Mayfly that does not write format %d", address, identity.StoreFormat)
+	}
+	if err == nil && s.Setup != m.cfg.setup() {
+		err = fmt.Errorf("the member at %s was given other --members or another cluster secret: restart all with the same", address)
+	}
+	return s, err
+}
+
+func (m *Member) statusAt(ctx context.Context, address string) (s Status, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.scheme()+"://"+address+statusPath, nil)
 	if err != nil {
 		return s, err
@@ -165,12 +177,6 @@ func (m *Member) ask(ctx context.Context, address string) (s Status, err error) 
 		return s, fmt.Errorf("the member at %s answers %q", address, strings.TrimSpace(string(body)))
 	}
 	err = json.Unmarshal(body, &s)
-	if err == nil && s.Format != identity.StoreFormat {
-		err = fmt.Errorf("the member at %s runs a version of Mayfly that does not write format %d", address, identity.StoreFormat)
-	}
-	if err == nil && s.Setup != m.cfg.setup() {
-		err = fmt.Errorf("the member at %s was given other --members or another cluster secret: restart all with the same", address)
-	}
 	return s, err
 }
 

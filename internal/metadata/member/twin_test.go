@@ -30,6 +30,11 @@ type solo struct {
 
 func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 	t.Helper()
+	return startSoloAt(t, bucket, takeOver, func(net.Listener) string { return "127.0.0.1:2380" })
+}
+
+func startSoloAt(t *testing.T, bucket backing.Bucket, takeOver bool, peerAddress func(net.Listener) string) *solo {
+	t.Helper()
 	plain, err := network.New(network.Config{})
 	if err != nil {
 		t.Fatal(err)
@@ -43,7 +48,7 @@ func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 	s := &solo{opened: make(chan struct{}), ended: make(chan struct{}), client: listeners[1].Addr().String()}
 	quiet := slog.New(slog.DiscardHandler)
 	m, err := member.New(member.Config{
-		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": "127.0.0.1:2380"}, ClientAddress: listeners[1].Addr().String(),
+		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": peerAddress(listeners[0])}, ClientAddress: listeners[1].Addr().String(),
 		Network: plain, Bucket: handover.NewWatch(bucket, quiet), Servers: bucket, TakeOver: takeOver, Logger: quiet,
 		Rebuild: func(context.Context, *clientv3.Client, catalog.KV, uint64) error {
 			close(s.opened)
@@ -136,4 +141,16 @@ func TestACatalogThatMissedItsReplacementExits(t *testing.T) {
 	startSolo(t, bucket, true).expectOpen(t)
 	<-route.cut
 	first.expectExit(t, "another catalog has opened epoch 2")
+}
+
+func TestACatalogThatHasLostTheBucketIsNotReplacedWhileItAnswers(t *testing.T) {
+	t.Parallel()
+	bucket, ownAddress := backingtest.New(), func(l net.Listener) string { return l.Addr().String() }
+	route := severed{bucket, make(chan struct{}, 1)}
+	first := startSoloAt(t, route, false, ownAddress)
+	first.expectOpen(t)
+	route.cut <- struct{}{}
+	startSoloAt(t, bucket, true, ownAddress).expectExit(t, "has a leader")
+	first.stop()
+	startSoloAt(t, bucket, true, ownAddress).expectOpen(t)
 }

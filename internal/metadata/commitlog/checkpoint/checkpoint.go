@@ -65,6 +65,11 @@ func New(prefix string, at catalog.Position) Manifest {
 // Exists is false for the zero Manifest.
 func (m Manifest) Exists() bool { return m.Folder != "" }
 
+// IsReplacedBy reports whether the store may delete m's tables, now that it has that checkpoint.
+func (m Manifest) IsReplacedBy(newest Manifest) bool {
+	return m.Exists() && newest.Position.Number > m.Position.Number
+}
+
 func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
 
 // Key is where the manifest stands once it is published.

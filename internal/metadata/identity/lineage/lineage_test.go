@@ -21,7 +21,7 @@ func serve(t *testing.T, bucket *backingtest.Fake, opening, last uint64) Note {
 	must(t, err)
 	record, err := epochs.Append(ctx, bucket, identity.EpochRecord{Founders: map[string]string{"a": rand.Text()}})
 	must(t, err)
-	_, err = identity.MarkOpened(ctx, bucket, record.Epoch)
+	_, err = identity.MarkOpened(ctx, bucket, "b", record.Epoch)
 	must(t, err)
 	must(t, history.Start{Number: opening + 1, Epoch: record.Epoch}.Write(ctx, bucket))
 	founders, err := identity.FoundersOf(ctx, bucket, record.Epoch)

@@ -16,6 +16,8 @@ const (
 	// An entry is overdue from overdueAfter its first try, until one as large is stored or forgottenAfter its last try.
 	overdueAfter   = 700 * time.Millisecond
 	forgottenAfter = 10 * time.Second
+	// smallestTrial fits one packet, and stands for any entry that is no larger.
+	smallestTrial = 1 << 10
 	// LargestTrial is more than any entry has.
 	LargestTrial = 4 << 20
 )
@@ -66,7 +68,7 @@ func (w *Watch) Create(ctx context.Context, key string, body ...[]byte) error {
 	}
 	for i, folder := range folders() {
 		if name, isInFolder := strings.CutPrefix(key, folder); isInFolder {
-			if name != trialName {
+			if name != trialName && size > smallestTrial {
 				w.unstored[i].noteTry(size)
 			}
 			err := w.Watched.Create(ctx, key, body...)

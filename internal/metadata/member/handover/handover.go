@@ -236,7 +236,7 @@ func (w *Watch) trial(ctx context.Context, size int, patience time.Duration) err
 		requests.Go(func() error { return failure(OutlastRefusals(ctx, patience, request)) })
 	}
 	var written atomic.Bool
-	body := make([]byte, max(size, len(trialText)))
+	body := make([]byte, max(size, smallestTrial))
 	copy(body, trialText)
 	for _, folder := range folders() {
 		start(func() error {

@@ -70,11 +70,11 @@ func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, f
 	}
 }
 
-// logVerdicts reports whether the catalog, which has come to the log's end, has intents. If so, the log now goes on.
+// logVerdicts ends the intents of a catalog that has come to the log's end, and returns how many entries that has added.
 //
 // The verdicts must win a number before anyone reads them, since an old leader's entry may still land. The rebuild
 // has taken the key of that number's copy (history/takeover.go), and mends it when it reads the entry back.
-func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellations *catalog.Cancellations) (goesOn bool, _ error) {
+func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellations *catalog.Cancellations) (logged int, _ error) {
 	v := verdicts{finder: r.finder, logger: r.logger, notedClaims: claimsIn(r.notes), plug: true}
 	_, entries, err := r.catalog.EndIntents(ctx, head, func(intents []*catalog.Intent) error { return v.decideAll(ctx, intents) })
 	if err == nil && len(entries) == 0 {
@@ -84,7 +84,7 @@ func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellati
 	for i := 0; i < len(entries) && err == nil; i++ {
 		err = history.Create(ctx, r.bucket, history.Numbered(history.LogPrefix, head.Number+1+uint64(i)), entries[i], history.MaxHedgeDelay)
 	}
-	return len(entries) > 0, err
+	return len(entries), err
 }
 
 // verdicts decides, from the bucket alone, which intents take effect.

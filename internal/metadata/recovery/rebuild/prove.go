@@ -88,7 +88,7 @@ func (p *Proof) rebuildAndCompare(ctx context.Context, live *catalog.Catalog, bu
 		if err != nil {
 			return err
 		}
-		if err := view.reach(ctx, want.Head.Number, true); err != nil {
+		if err := view.outlastCheckpoints(ctx, func() error { return view.reach(ctx, want.Head.Number, true) }); err != nil {
 			return err
 		}
 		got, err := view.Snapshot(ctx)

@@ -26,6 +26,7 @@ import (
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/commitlog/checkpoint"
 	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/identity"
 )
 
 // ErrIncomplete means that the bucket has lost something that a rebuild needs. The error says what.
@@ -99,6 +100,10 @@ type recovery struct {
 	trial   bool         // the catalog will not serve, and nothing is written to the bucket
 	// cancellations are what the earlier rounds of a trial have found.
 	cancellations *catalog.Cancellations
+	// checkpointed is the number of the checkpoint that the replay follows.
+	checkpointed uint64
+	// base returns the checkpoint whose tables a trial reads from the bucket. A member has its own copy of them.
+	base func() checkpoint.Manifest
 	// stopsAtLoneCopy, if set, is called where a trial ends before an entry that a rebuild would first have to mend.
 	// It is told whether the rest of the log is void, and so changes nothing whoever wins those numbers.
 	stopsAtLoneCopy func(restIsVoid bool)
@@ -112,7 +117,7 @@ func (r recovery) headAt(p catalog.Position) catalog.Head {
 	return catalog.Head{Epoch: r.epoch, Store: r.catalog.Store(), Position: p}
 }
 
-// step moves the head on by one stage: emptied, loaded, replayed. The checkpoint
+// step moves the head on through its stages: emptied, loaded, replayed. The checkpoint
 // is looked up after the head was read, so nobody goes back to an older one.
 func (r recovery) step(ctx context.Context, head catalog.Head) error {
 	newest, err := history.NewestCheckpoint(ctx, r.bucket)
@@ -124,11 +129,11 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 	switch {
 	case head.Loading != "" && head == loading:
 		return r.load(ctx, head, newest)
-	case head.Loading != "", head.Epoch == 0, head.Number < newest.Position.Number:
-		if err := r.catalog.Reset(ctx, head, loading); err != nil || !r.isView() {
+	case head.Loading != "", head.Epoch == 0, head.Number < newest.Position.Number, r.trial && r.base().IsReplacedBy(newest):
+		if err := r.catalog.Reset(ctx, head, loading); err != nil {
 			return err
 		}
-		// Nobody else moves a view's head, so it saves the trips that would look the checkpoint up twice more.
+		// Each stage fails if another caller has moved the head, so none needs to look the checkpoint up again.
 		if newest.Folder != "" {
 			if err := r.load(ctx, loading, newest); err != nil {
 				return err
@@ -163,6 +168,7 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m checkpoint.Mani
 func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, head catalog.Head) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	r.checkpointed = checkpointed.Number
 	known, err := r.prepare(ctx)
 	if err != nil {
 		return err
@@ -211,12 +217,12 @@ func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, hea
 		}
 		head = applied.Head
 		if ended && !r.trial {
-			goesOn, err := r.logVerdicts(ctx, head, cancellations)
+			logged, err := r.logVerdicts(ctx, head, cancellations)
 			if err != nil {
 				return err
 			}
-			if goesOn {
-				batch = batchesFrom(firstReplayBatch)
+			if logged > 0 {
+				batch = batchesFrom(logged + 1)
 				continue
 			}
 		}
@@ -299,9 +305,24 @@ func (r recovery) secure(ctx context.Context, run history.Fetched, known history
 		requests.Go(func() error { return history.StopOlderAppenders(ctx, r.bucket, last+1) })
 	}
 	requests.Go(func() error {
+		if err := r.pauseIfBackup(ctx, last); err != nil {
+			return err
+		}
 		return history.Start{Number: last + 1, Epoch: r.epoch}.Write(ctx, r.bucket)
 	})
 	return requests.Wait()
+}
+
+// pauseIfBackup pauses the lifecycle rules if the log ends at a checkpoint, and no rebuild has ever noted a start. The bucket is
+// then a backup, whichever release has written it. This comes just before the first start, after which nothing would show that.
+func (r recovery) pauseIfBackup(ctx context.Context, last uint64) error {
+	if last == 0 || last != r.checkpointed {
+		return nil
+	}
+	if starts, err := history.ListNumbers(ctx, r.bucket, history.StartPrefix, 1); err != nil || len(starts) > 0 {
+		return err
+	}
+	return identity.PauseLifecycle(ctx, r.bucket)
 }
 
 // load gives a checkpoint's records to an empty catalog, and moves its head.

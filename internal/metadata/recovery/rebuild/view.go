@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
 )
 
 // View is the catalog that the bucket alone gives: the newest checkpoint, and the entries after it.
@@ -18,7 +19,7 @@ import (
 // It reads tables only as they are needed, in a few hundred megabytes of memory at any size.
 //
 // A running store deletes the tables that it has replaced, and a read that needs one fails with
-// ErrIncomplete. Then call Advance, and go on from the key that was reached. If LastEntry has not moved, the table is really lost.
+// ErrIncomplete. Advance then moves the view to the newest checkpoint's tables. If it has those already, the table is really lost.
 type View struct {
 	// Catalog may be read by many at once, but not during Advance. What is written to it stays private.
 	*catalog.Catalog
@@ -63,6 +64,25 @@ func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 // Advance moves the view to the present end of the log. Earlier snapshots of it can no longer be read.
 // It waits for the log to decide the writes that are under way: see undecided.go.
 func (v *View) Advance(ctx context.Context) error {
+	return v.outlastCheckpoints(ctx, func() error { return v.advance(ctx) })
+}
+
+// outlastCheckpoints repeats a step that has missed a table, if a newer checkpoint has replaced the view's meanwhile.
+func (v *View) outlastCheckpoints(ctx context.Context, step func() error) error {
+	for failedAt := ""; ; {
+		loss := step()
+		base := v.kv.Base()
+		if !errors.Is(loss, ErrIncomplete) || base.Folder == failedAt {
+			return loss
+		}
+		failedAt = base.Folder
+		if newest, err := history.NewestCheckpoint(ctx, v.bucket); err != nil || !base.IsReplacedBy(newest) {
+			return loss
+		}
+	}
+}
+
+func (v *View) advance(ctx context.Context) error {
 	if v.private {
 		if err := v.startOver(ctx); err != nil {
 			return err
@@ -132,7 +152,7 @@ func (v *View) LastEntry() uint64 { return v.lastEntry }
 
 func (v *View) nextRound(last uint64) recovery {
 	v.rounds++
-	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true, cancellations: v.cancellations}
+	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true, cancellations: v.cancellations, base: v.kv.Base}
 }
 
 // Tables returns what holds the view's records.
