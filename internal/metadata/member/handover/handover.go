@@ -49,7 +49,9 @@ const (
 	perRebuildRequest = 25 * time.Millisecond
 	behindRebuild     = 5 * time.Second
 	// rematches is how many more times a trial that was refused is compared with the other member's.
-	rematches = 3
+	// The leader makes refusedTries at once in each. By chance alone it then loses one comparison in ten million, at the worst share of refusals.
+	rematches    = 3
+	refusedTries = 4
 	// refusedPause leaves each request of a Check about ten tries.
 	refusedPause = 150 * time.Millisecond
 
@@ -60,6 +62,9 @@ const (
 	trialName = "-trial"
 	trialText = "A catalog member is trying the bucket.\n"
 )
+
+// trialRequests are a write to each folder, a listing, and a look for segments.
+const trialRequests = 4
 
 // folders are those that every commit writes to. A policy or a proxy may refuse a member just one, so a trial writes to each.
 func folders() [2]string { return [2]string{backing.LogFolder, backing.CopiesFolder} }
@@ -79,8 +84,9 @@ type Watch struct {
 	*backing.Watched
 	logger *slog.Logger
 
-	unstored   [2]unstored  // by folder; see entries.go
-	rebuilding atomic.Int64 // how many requests a rebuild has under way
+	unstored   [2]unstored                  // by folder; see entries.go
+	served     [trialRequests]atomic.Uint64 // how often each request of a trial has been
+	rebuilding atomic.Int64                 // how many requests a rebuild has under way
 
 	cleared atomic.Uint64 // how many of the misses a later trial has made up for
 
@@ -128,6 +134,7 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 	began := time.Now()
 	before := w.Evidence()
 	looks := w.looks.Load()
+	served := w.servedCounts()
 	size := w.overdueSize()
 	voters := council.Voters()
 	if len(voters) == 0 {
@@ -155,7 +162,7 @@ func (w *Watch) settle(ctx context.Context, council Council) {
 		w.cleared.Store(w.misses())
 		return
 	}
-	if (isRefusal(err) || onlySmall) && !w.losesRematches(ctx, council, voters[passed], size) {
+	if (isRefusal(err) || onlySmall) && !w.losesRematches(ctx, council, voters[passed], size, served, isRefusal(err)) {
 		return
 	}
 
@@ -180,16 +187,35 @@ func (w *Watch) tryOwn(ctx context.Context, size int, least time.Duration) (err 
 	}
 }
 
-// losesRematches reports whether the other member passes each of some more trials, and this one passes none.
-func (w *Watch) losesRematches(ctx context.Context, council Council, other string, size int) bool {
-	for range rematches {
+// losesRematches reports whether the other member passes each of some more trials, while some request of this one's trial
+// is never served. A lasting fault stops the same request each time, and chance does not.
+func (w *Watch) losesRematches(ctx context.Context, council Council, other string, size int, before [trialRequests]uint64, refused bool) bool {
+	tries := 1 // or large trials would hold each other up
+	if refused {
+		tries = refusedTries
+	}
+	for i := 0; i < rematches && !w.eachServedSince(before); i++ {
 		began := time.Now()
 		_, err := firstToPass(ctx, 1, 0, othersLimit, func(ctx context.Context, _ int) error { return council.Try(ctx, other, size) })
 		if err != nil {
 			return false
 		}
 		limit := max(ownLimit, ownFactor*time.Since(began))
-		if _, err := firstToPass(ctx, 1, 0, limit, func(ctx context.Context, _ int) error { return w.Try(ctx, size) }); err == nil {
+		_, _ = firstToPass(ctx, tries, 0, limit, func(ctx context.Context, _ int) error { return w.Try(ctx, size) }) // w.served has the outcome
+	}
+	return !w.eachServedSince(before)
+}
+
+func (w *Watch) servedCounts() (counts [trialRequests]uint64) {
+	for i := range counts {
+		counts[i] = w.served[i].Load()
+	}
+	return counts
+}
+
+func (w *Watch) eachServedSince(before [trialRequests]uint64) bool {
+	for i, count := range w.servedCounts() {
+		if count == before[i] {
 			return false
 		}
 	}
@@ -232,8 +258,17 @@ func OutlastRefusals(ctx context.Context, period time.Duration, request func() e
 
 func (w *Watch) trial(ctx context.Context, size int, patience time.Duration) error {
 	var requests errgroup.Group
+	started := 0
 	start := func(request func() error) {
-		requests.Go(func() error { return failure(OutlastRefusals(ctx, patience, request)) })
+		served := &w.served[started]
+		started++
+		requests.Go(func() error {
+			err := failure(OutlastRefusals(ctx, patience, request))
+			if err == nil {
+				served.Add(1)
+			}
+			return err
+		})
 	}
 	var written atomic.Bool
 	body := make([]byte, max(size, smallestTrial))
