@@ -48,6 +48,8 @@ func (u *upload) nextAnswer(c *conn) (*http.Response, error) {
 			err = u.showLife(response)
 		case protocol.StatusRepeatable:
 			u.ownBucket.Store(true)
+			u.copies = u.copies || response.Header.Get(protocol.CopyingHeader) != ""
+			u.allowTimeToCopy()
 			continue // the body may still be on its way, for which there is no limit
 		default:
 			return response, nil

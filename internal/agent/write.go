@@ -120,11 +120,8 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	response, err := u.exchange(c, request, a.buffers)
 	if err != nil {
 		c.close()
-		// The repeat of a copy has to move all the bytes again, however long that takes. But if the first try
-		// was refused, the bucket may be gone, and the deadline stays.
-		if !isRepeat && mayCopy(u.r) && !errors.Is(err, os.ErrDeadlineExceeded) {
-			u.arrived.Store(nil)
-		}
+		u.lostGateway = u.lostGateway || !isRepeat && !errors.Is(err, os.ErrDeadlineExceeded)
+		u.allowTimeToCopy()
 		if u.mayRepeat(c.address, a.monitor.view()) {
 			u.failed = c.address
 			return false
@@ -290,6 +287,8 @@ type upload struct {
 	tries        int
 	failed       string // the gateway of the last try
 	id           string // the write's id, as a gateway last gave it when it asked whether the client still waits
+	lostGateway  bool   // the first try ended because its gateway failed
+	copies       bool   // a gateway has sent protocol.CopyingHeader
 	unrepeatable atomic.Bool
 	ownBucket    atomic.Bool // a gateway has said that the bucket is not a linked one
 	began        time.Time
@@ -469,10 +468,15 @@ func (u *upload) discardRest() {
 	}
 }
 
-// mayCopy knows a presigned copy, whose source may be in its URL, and a Complete, which may have to store the parts that were copied.
-func mayCopy(r *http.Request) bool {
-	if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
-		return true
+// allowTimeToCopy lifts the deadline for the repeat of a copy, which has to move all the bytes again, however long that
+// takes. But if the first try was refused, the bucket may be gone, and the deadline stays.
+func (u *upload) allowTimeToCopy() {
+	if u.lostGateway && (u.copies || isCopy(u.r)) {
+		u.arrived.Store(nil)
 	}
+}
+
+// isCopy also knows a presigned copy, whose source may be in its URL.
+func isCopy(r *http.Request) bool {
 	return r.Header.Get("X-Amz-Copy-Source") != "" || strings.Contains(strings.ToLower("&"+r.URL.RawQuery), "&x-amz-copy-source=")
 }

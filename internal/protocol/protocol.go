@@ -48,6 +48,10 @@ const StatusWorking = 103
 // StatusRepeatable is the interim answer to KindHeader for a write to one of the store's own buckets.
 const StatusRepeatable = 199
 
+// CopyingHeader comes in a further StatusRepeatable, if WorkingHeader was sent. It says that a Complete has to store the
+// parts that were copied, and so takes as long as a copy.
+const CopyingHeader = HeaderPrefix + "Copying"
+
 // ChallengeParameter is a random text that the agent has never sent before.
 const ChallengeParameter = "challenge"
 

@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strconv"
 	"sync/atomic"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
@@ -172,6 +174,9 @@ func (c *ownHandler) replyCopiedPart(u object.Upload, part object.Part) error {
 
 // storeBorrowedParts is for a Complete whose version cannot have the content of its upload's loan.
 func (c *ownHandler) storeBorrowedParts(id string) error {
+	if c.header(protocol.WorkingHeader) != "" {
+		c.sendInterim(protocol.StatusRepeatable, http.Header{protocol.CopyingHeader: {"1"}})
+	}
 	var stored atomic.Int64
 	defer func() { c.served.BytesStored += stored.Load() }()
 	defer c.keepAlive(c.start)()

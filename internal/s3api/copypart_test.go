@@ -172,8 +172,8 @@ func TestALoanThatIsBeingRepaidTakesNoRoomFromItsOwnParts(t *testing.T) {
 	s, c := withBucket(t)
 	const size = object.MinPartSize
 	header := strings.Repeat("h", size)
-	c.do("PUT /bkt/header", header).is("200")
 	must(t, s.store.SetQuota(t.Context(), catalog.SetQuota{Holder: catalog.Holder{Bucket: "bkt"}, Quota: catalog.Quota{Bytes: new(int64(3*size + 1000))}}))
+	c.do("PUT /bkt/header", header).is("200")
 
 	greedy := c.beginCopy("/bkt/greedy")
 	greedy.copyRange(1, "bkt/header", 0, size).is("200")
@@ -182,6 +182,7 @@ func TestALoanThatIsBeingRepaidTakesNoRoomFromItsOwnParts(t *testing.T) {
 	}
 	rest := header[1:]
 	greedy.do("POST "+greedy.upload, chosen(1, header, 2, rest, 3, rest, 4, rest), "X-Amz-Mayfly-Short-Parts: true").is("403 QuotaExceeded")
+	s.expectWrites(1)
 	greedy.do("DELETE "+greedy.upload, "").is("204")
 
 	joined, body := c.beginCopy("/bkt/joined"), strings.Repeat("b", size)

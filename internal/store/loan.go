@@ -45,6 +45,9 @@ func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, o
 	defer source.Close()
 	found()
 
+	if err := s.tryQuotaForLoan(ctx, b, u, loan, parts); err != nil {
+		return err
+	}
 	content, _ := object.UploadContent(u.ID)
 	repaying, wanted := errgroup.WithContext(trace.NewContext(ctx, nil)) // the request's trace is for one goroutine
 	repaying.SetLimit(repaidAtOnce)
@@ -78,6 +81,36 @@ func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, o
 		return nil
 	}
 	return err
+}
+
+// tryQuotaForLoan refuses to begin storing borrowed parts that will not all fit. The judge lets each pass as if the loan had
+// ended, so to stop halfway would leave the account over its quota.
+func (s *Store) tryQuotaForLoan(ctx context.Context, b object.BucketRef, u object.Upload, loan *object.Part, parts []object.Part) error {
+	size, last := borrowedIn(parts)
+	if size <= loan.Size {
+		return nil
+	}
+	refusal := s.tryQuota(ctx, catalog.TryQuota{Bucket: b, Key: u.Key, Upload: u.ID, Part: last, Size: size - loan.Size})
+	if !isRefusal(refusal) {
+		return refusal
+	}
+	// Another gateway may have stored some meanwhile, which were then counted twice.
+	_, now, _, err := s.partsAndLoan(ctx, b, u.Key, u.ID)
+	if left, _ := borrowedIn(now); err != nil || left != size {
+		return unlessRefusal(err)
+	}
+	return refusal
+}
+
+// borrowedIn returns the size of the borrowed parts, and the number of the last.
+func borrowedIn(parts []object.Part) (size int64, last int) {
+	for _, p := range parts {
+		if p.Borrowed {
+			size += p.Size
+			last = p.Number
+		}
+	}
+	return size, last
 }
 
 // blobsWithLoan returns those of a version that has the loan's content, or nil if the parts cannot make one.

@@ -19,3 +19,4 @@ What 62376a93 may have promised is still read, from raft and from ids. Nothing s
 With the real programs of 62376a93, `TestARollingUpgradeKeepsEveryWriteAndEveryOpenUpload` and `TestAnUpgradeKeepsAnUploadThatWasAnsweredAndNeverLogged` complete uploads that were open at the upgrade.
 
 **Cost.** One trip to the bucket for each upload in parts: [the figures](../create-without-a-trip.md#why-it-was-taken-back). An old gateway's Create takes two while it runs beside a new leader.
+A tester found that a new gateway's listing can lack what an old leader has just promised. The upgrade replaces the members first, so the guide now has the way back begin with the gateways.
