@@ -2496,7 +2496,7 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | --- | --- | --- |
 | the checker's `RuleNoBucket` and `RuleLinearizable`, and P28 of the recorder | Their exceptions for a Create are deleted, with `TestWhatANewUploadIsExcused`. They are as they were before ad4a4a73 | not yet |
 | `TestAPromisedUploadOutlivesItsNodes` | It is `TestAnAnsweredUploadOutlivesItsNodes`. The bucket refuses entries from the answer on, and the same nodes are lost at once. The upload must now be listed and recorded after every kind of loss, where two kinds were excused | not yet |
-| `TestPlantedCreateBugsAreCaught`, and the model of a promised Create | Deleted. They planted bugs in, or modelled, code that is gone. What still reads old promises has `TestANewLeaderLogsThePromisesOfTheLastRelease` and `TestAnUploadThatOnlyAnIdOfTheLastReleaseHasIsOpen` | not yet |
+| `TestPlantedCreateBugsAreCaught`, and the model of a promised Create | Deleted. Three of the six bugs, and the model, were of code that is gone. What still reads old promises has `TestANewLeaderLogsThePromisesOfTheLastRelease` and `TestAnUploadThatOnlyAnIdOfTheLastReleaseHasIsOpen` | not yet |
 | the two tests of an outage's first second in `internal/store` | They are `TestACreateIsRefusedFromAnOutagesFirstMoment`, with the same three outages and no second of grace | not yet |
 | `TestEachWriteWaitsForSoManyTripsToTheBucket` | A Create takes as many trips as a delete, and a part again follows it without a rest | not yet |
 | four more tests of `store/create_test.go` | Deleted: the merged listing, attributes that fit an id, a part beside its Create's entry, and the hour of probes. That an idle store writes nothing is now demanded a minute after a Create. The two tests of ids use one that 62376a93 made | not yet |

@@ -13,6 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/metadata/catalog"
@@ -211,5 +215,29 @@ func TestThePartsThatWaitToBeRepaidFailWithTheFirst(t *testing.T) {
 		if f.want(err, object.ErrUnavailable); time.Since(began) > patience {
 			f.t.Errorf("it took %v of the test's own clock to fail", time.Since(began))
 		}
+	})
+}
+
+func TestLoansThatAreRepaidAtOnceFitAQuotaThatTheirPartsFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture{Rig: storetest.New(t), t: t}
+		f.b = f.makeBucket("data")
+		source, uploads := f.write("source", large(1)), []upload{f.upload(), f.upload()}
+		for _, u := range uploads {
+			_, err := f.Borrow(t.Context(), f.b, "k", u.id, "source", object.Part{Number: 1, Size: source.Size})
+			f.want(err, nil)
+		}
+		f.want(f.SetQuota(t.Context(), catalog.SetQuota{Holder: catalog.Holder{Bucket: f.b.Name}, Quota: catalog.Quota{Bytes: new(3 * source.Size)}}), nil)
+		f.slowBucket(backingtest.None, backingtest.None)
+		var repaying errgroup.Group
+		for _, u := range uploads {
+			repaying.Go(func() error { return f.RepayAll(t.Context(), f.b, "k", u.id) })
+		}
+		err := repaying.Wait()
+		f.rest()
+		if err != nil {
+			f.want(err, object.ErrBucketBytesQuota)
+		}
+		knownissue.Allow(t, "bugs/completes-at-once-exceed-a-quota.md", err)
 	})
 }

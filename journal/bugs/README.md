@@ -87,6 +87,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A right Complete got InvalidPart while a part was being sent again](complete-beside-a-repeated-part.md)
 - [A Complete that stores its copied parts failed in three ways](complete-of-copied-parts-fails.md)
 - [Completing an upload right behind its last part can take four trips to the bucket, and not one](complete-overtakes-a-confirmation.md)
+- [Completes of copied parts that run at once can get QuotaExceeded although all fit](completes-at-once-exceed-a-quota.md)
 - [A condition by date matched a later version](condition-by-date-takes-a-later-version.md)
 - [At the bucket's rate limits, the leader's look for segments made cold reads fail](confirmations-crowd-out-reads.md)
 - [`status` advised both to start a member and not to restart nodes](contrary-advice.md)
