@@ -49,7 +49,7 @@ func (c *ownHandler) attributes() (a object.Attributes, err error) {
 	if err != nil {
 		return a, err
 	}
-	asked := object.Encryption{Algorithm: c.header(object.EncryptionHeader), KeyID: c.header(object.EncryptionKeyHeader)}
+	asked := encryptionIn(c.r.Header)
 	encryption, err := c.encryption.Settle(c.ctx, asked)
 	if err != nil {
 		return a, err
@@ -177,4 +177,8 @@ func (c *exchange) setEncryption(a object.Attributes) {
 	e := a.Encryption()
 	c.set("x-amz-server-side-encryption", e.Algorithm)
 	c.set("x-amz-server-side-encryption-aws-kms-key-id", e.KeyID)
+}
+
+func encryptionIn(h http.Header) object.Encryption {
+	return object.Encryption{Algorithm: h.Get(object.EncryptionHeader), KeyID: h.Get(object.EncryptionKeyHeader)}
 }

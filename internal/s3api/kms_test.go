@@ -337,11 +337,17 @@ func TestALinkedTicketEndsOnceTheBucketCannotAnswerForItsKey(t *testing.T) {
 		keyID.Store("old")
 		path := "/refs/" + next.method + next.keyID
 		c.direct.do("PUT "+path, strings.Repeat("x", 100_000)).is("200")
-		text := c.site.gateway(withLinks, servesAgents).do("GET "+path, "", protocol.HolderHeader+": ada").is("200").header.Get(protocol.TicketHeader)
+		var tickets []string
+		for _, way := range []string{"A: b", `If-None-Match: "other"`} { // a first read is passed on, and a conditional one looked up
+			read := c.site.gateway(withLinks, servesAgents).do("GET "+path, "", protocol.HolderHeader+": ada", way).is("200")
+			tickets = append(tickets, read.header.Get(protocol.TicketHeader))
+		}
 		keyID.Store(next.keyID)
 		c.direct.do(next.method+" "+path, "another")
 		soon := func(config *s3api.Config) { config.Clock = backingtest.ClockAhead(t, 10*time.Second) }
-		c.site.gateway(withLinks, servesAgents, soon).do("POST "+protocol.RenewPath, text).is("200")
-		c.site.gateway(withLinks, servesAgents, minutesLater(t)).do("POST "+protocol.RenewPath, text).is(next.want)
+		for _, text := range tickets {
+			c.site.gateway(withLinks, servesAgents, soon).do("POST "+protocol.RenewPath, text).is("200")
+			c.site.gateway(withLinks, servesAgents, minutesLater(t)).do("POST "+protocol.RenewPath, text).is(next.want)
+		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 	datapath "mayfly/internal/datapath/reading"
 	"mayfly/internal/linked"
-	"mayfly/internal/object"
 	"mayfly/internal/store"
 )
 
@@ -106,7 +105,7 @@ func (c passedDownload) finish() error {
 
 func (c passedDownload) readingOf(found *linked.Object) *store.Reading {
 	v := found.Version
-	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: c.passed.Header.Get(object.EncryptionHeader)})
+	v.Attributes = v.WithEncryption(encryptionIn(c.passed.Header))
 	return c.source.readingOf(found, v)
 }
 

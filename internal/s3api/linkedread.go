@@ -98,7 +98,7 @@ func (c *linkedHandler) passObject(r route, onlyShort bool) error {
 	}
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
-	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader), KeyID: found.Header.Get(object.EncryptionKeyHeader)}) // for its ticket
+	v.Attributes = v.WithEncryption(encryptionIn(found.Header)) // for its ticket
 	part, done, err := c.selectPassed(v)
 	if done || err != nil {
 		return err

@@ -118,7 +118,7 @@ func (c *linkedSource) resolve(key string) (*store.Reading, error) {
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
 	v.Metadata, _ = metadataOf(found.Header)
-	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader)}) // for checkKMS
+	v.Attributes = v.WithEncryption(encryptionIn(found.Header)) // for checkKMS, and for its ticket
 	c.reportHeaders(found)
 	if copiesTags && found.Header.Get(linked.TagCount) != "" {
 		v.Tags, err = tagsOfVersion(c.ctx, link, key, found)

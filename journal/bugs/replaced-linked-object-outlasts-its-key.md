@@ -8,6 +8,8 @@
 
 **Fix.** A ticket has its KMS key's id. Only an object under that key answers for it. If the name holds none, a ticket that is over a minute old ends.
 
+At first only a read that was passed on put that id into its ticket. The tester's script showed it, and the test now has both ways.
+
 **Cost.** A download of a linked object under KMS, or an open file, breaks off if it has lasted for a minute and its object is then deleted or put under another key. A ticket grows by the key's id.
 
 **Test.** `TestALinkedTicketEndsOnceTheBucketCannotAnswerForItsKey` in `internal/s3api` fails without the fix.
