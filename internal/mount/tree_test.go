@@ -63,13 +63,16 @@ func TestLookupsOfOneNameWaitOutAnOutageTogether(t *testing.T) {
 }
 
 func TestAChangeOutwaitsTheLockOfADeadGateway(t *testing.T) {
-	var unlocked atomic.Bool
+	var unlocked, hiccups atomic.Bool
 	tree := treeAt(t, func(w http.ResponseWriter, _ *http.Request) {
-		if w.Header().Set("ETag", `"1"`); !unlocked.Load() {
+		if w.Header().Set("ETag", `"1"`); hiccups.Swap(false) {
+			refuse(w, "ServiceUnavailable")
+		} else if !unlocked.Load() {
 			refuse(w, "SlowDown")
 		}
 	})
 	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(45*time.Second, func() { hiccups.Store(true) })
 		time.AfterFunc(time.Minute, func() { unlocked.Store(true) })
 		if _, err := tree.mkdir(t.Context(), "d/", 0o755); err != nil {
 			t.Error(err)

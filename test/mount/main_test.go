@@ -63,6 +63,7 @@ func TestMount(t *testing.T) {
 		{"a change whose answer is lost takes effect once", "files", lostAnswers},
 		{"a change whose answer is lost undoes no later one", "files", lostAnswersAndLaterChanges},
 		{"a change whose answer is lost undoes no later one on a link", "linked", lostAnswersAndLaterChanges},
+		{"an upload that is lost with its request is sent again", "files", abortedAfterALostRequest},
 		{"a failed sync does not bring a deleted file back", "files", failedSyncAndDelete},
 		{"a failed sync does not take an edit for its own", "files", failedSyncAndEdit},
 		{"another machine's use gives no lock twice", "files", locksOutlastOthersUse},

@@ -76,6 +76,17 @@ func lostAnswersAndLaterChanges(p *place) {
 	}
 }
 
+// A Complete's fate is unknown, and its repeat finds the upload gone. The key still has the version before, so it is safe
+// to upload the file again.
+func abortedAfterALostRequest(p *place) {
+	s, data := p.startSpy(), randomBytes(part+100)
+	m := p.mount(s.url)
+	p.must(p.put("f", []byte("old")))
+	s.next.Store(&mishap{breaks: true, meanwhile: func() { s.next.Store(&mishap{status: 404, code: "NoSuchUpload"}) }})
+	p.must(os.WriteFile(m.path("f"), data, 0o644))
+	p.stored("f", data)
+}
+
 func failedSyncAndDelete(p *place) {
 	s := p.startSpy()
 	m := p.mount(s.url)

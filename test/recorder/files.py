@@ -149,7 +149,7 @@ class Writer:
             except ValueError as e:
                 self.note(t0, wrong=str(e))
             except (bx.ClientError, bx.BotoCoreError) as e:
-                self.note(t0, error=getattr(e, "response", None) and e.response["Error"]["Code"] or "no answer")
+                self.note(t0, error=(getattr(e, "response", None) or {}).get("Error", {}).get("Code") or "no answer")
             except OSError as e:
                 self.note(t0, error=errno.errorcode.get(e.errno, "no answer"))
             except Exception as e:  # urllib3's, for a body that breaks off

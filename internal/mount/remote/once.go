@@ -45,6 +45,8 @@ type change struct {
 	// guarded says that the request is refused once an earlier try has taken effect, whatever has happened since.
 	guarded bool
 	deletes bool
+	// replaces is the id of the version that the key must have, if any. The change is then guarded.
+	replaces string
 	// shows reports whether the key's latest version proves that the change has taken effect.
 	shows func(Version) bool
 }
@@ -59,18 +61,17 @@ func (t *tries) hasUnnamed() bool { return !t.unnamed.IsZero() }
 
 // once makes a change. send must pass its option on to the request. Any error but EIO means that nothing has changed.
 func (b *Bucket) once(ctx context.Context, c change, send func(option) error) error {
-	_, err := insistFor(ctx, patienceOfChange, func() (struct{}, error) { return struct{}{}, b.try(ctx, c, send) })
+	limit := patience
+	_, err := insistFor(ctx, func(failure error) time.Duration {
+		if codeOf(failure) == "SlowDown" {
+			limit = lockPatience
+		}
+		return limit
+	}, func() (struct{}, error) { return struct{}{}, b.try(ctx, c, send) })
 	if errno, _ := errors.AsType[syscall.Errno](err); err != nil && errno != syscall.EIO && c.tries.ids != "" {
 		return fmt.Errorf("%w: %w, and the store does not say: %v", syscall.EIO, errInDoubt, err)
 	}
 	return err
-}
-
-func patienceOfChange(err error) time.Duration {
-	if codeOf(err) == "SlowDown" {
-		return lockPatience
-	}
-	return patience
 }
 
 func (b *Bucket) try(ctx context.Context, c change, send func(option) error) error {
@@ -78,14 +79,14 @@ func (b *Bucket) try(ctx context.Context, c change, send func(option) error) err
 		return err
 	}
 	if c.tries.hasUnnamed() && !c.guarded {
-		return b.lookForEffect(ctx, c)
+		return b.lookForEffect(ctx, c, nil)
 	}
 	heard := &listener{direct: b.direct}
 	err := send(heard.listen)
 	if _, mayPass := judge(err); mayPass {
 		heard.note(c.tries, err)
 	} else if err != nil && c.tries.hasUnnamed() { // it may be the earlier try that has broken the condition
-		return b.lookForEffect(ctx, c)
+		return b.lookForEffect(ctx, c, err)
 	}
 	return err
 }
@@ -109,14 +110,17 @@ func (b *Bucket) recall(ctx context.Context, c change) (made bool, err error) {
 	return err == nil, err
 }
 
-// lookForEffect succeeds if the key shows that an unnamed try has taken effect. Nothing can show that it has not.
-func (b *Bucket) lookForEffect(ctx context.Context, c change) error {
+// lookForEffect succeeds if the key shows that an unnamed try has taken effect. Only the version that the change would
+// replace can show that it has not. A later try's refusal then stands, as when its upload has been aborted.
+func (b *Bucket) lookForEffect(ctx context.Context, c change, refusal error) error {
 	latest, err := b.Head(ctx, c.key)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %v", errInDoubt, err)
 	case c.shows(latest):
 		return nil
+	case latest.Exists() && latest.ID == c.replaces:
+		return refusal
 	case !c.guarded && !latest.Exists() && time.Since(c.tries.unnamed) < landingTime:
 		return errLanding
 	}

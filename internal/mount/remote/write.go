@@ -61,7 +61,7 @@ func (w Write) conditions() (ifMatch, ifNoneMatch *string) {
 
 // change describes the write. A version never comes back, but a key's absence does, so only a version guards it.
 func (w Write) change() change {
-	return change{key: w.Key, tries: w.tries, guarded: w.Over.Exists(), shows: func(v Version) bool { return v.WriteID == w.ID }}
+	return change{key: w.Key, tries: w.tries, guarded: w.Over.Exists(), replaces: w.Over.ID, shows: func(v Version) bool { return v.WriteID == w.ID }}
 }
 
 // made is what the answer to a write says of the new version. The id can be missing.
