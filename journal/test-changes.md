@@ -2480,7 +2480,7 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | `TestAClockThatIsUnderTwoSecondsBehindProvesItself`, which was expected to fail | `TestAClockThatIsAFewSecondsBehindSucceedsWithinFourAttemptsAndNoProof`. The occasional 503 is now part of a limit | not yet |
 | `TestACompleteIsNoOlderThanThePartsThatItNames` | It demanded that a Complete which is dated a minute before another write succeed, and that [undid a later call](bugs/late-complete-of-a-slow-clock.md). `TestACompleteByASlowClockUndoesNoLaterCallOfThatClock` demands a refusal, and still a success for htslib, for which the rule was made | not yet |
 | the agent's tests that lose or hold a write's answer | They knew such an answer by `Mayfly-Lag`. The rig now knows it by its request. Nothing else changed | not yet |
-| the testers' promise "a slow clock costs one 503 a connection, and its fourth attempt gets through" | It becomes: "a slow clock gets through at the attempt that echoes a refusal, which is the second for botocore and the Go SDK, and otherwise once its date has passed the other write's". `TestASlowClockSucceedsOnNewConnectionsOnceItHasReachedTheOtherWrite` is unchanged, and holds the last part | not yet |
+| the testers' promise "a slow clock costs one 503 a connection, and its fourth attempt gets through" | It becomes: "a slow clock gets through at an attempt that echoes the refusal for the latest write of its one contested key, and otherwise once its date has passed the other write's". `TestASlowClockSucceedsOnNewConnectionsOnceItHasReachedTheOtherWrite` is unchanged, and holds the last part | not yet |
 | the testers' case `slow_clock_retries_on_new_connections`, whose four attempts are a minute behind and echo nothing | It must now be refused four times. `TestClients/slow-clocks` takes its place on real programs, directly and through agents: boto3 with a clock five minutes behind must succeed within two attempts | not yet |
 
 ## A rename from `/KEY`

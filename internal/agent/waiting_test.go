@@ -104,9 +104,9 @@ func TestThroughAnAgentOnlyAnEchoOfARefusalProvesASlowClock(t *testing.T) {
 		date := time.Now().Add(-time.Minute).UTC().Format(layout)
 		return s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+date, "User-Agent: Botocore/1.43", "Amz-Sdk-Request: "+attempt)
 	}
-	heard, err := http.ParseTime(behind(other, "attempt=1").is(503).Header.Get("Date"))
+	behind(other, "attempt=1").is(503)
+	heard, err := http.ParseTime(behind("/bkt/k", "attempt=2").is(503).Header.Get("Date"))
 	must(t, err)
-	behind("/bkt/k", "attempt=2").is(503)
 	behind("/bkt/k", "attempt=3; ttl="+heard.Add(time.Minute).Format(layout)).is(204)
 }
 

@@ -19,8 +19,8 @@ import (
 	"mayfly/internal/s3api/syntax"
 )
 
-// lateHold is how long a refusal without a stamp is delayed. SDKs repeat a call within milliseconds, and would otherwise use up their
-// attempts before a clock that is a few seconds behind has passed the other write's date.
+// lateHold is how long a refusal without a stamp is delayed. SDKs repeat a call within milliseconds, and would
+// otherwise use up their attempts before a clock that is a few seconds behind has passed the other write's date.
 const lateHold = catalog.ClearlyLater * time.Second
 
 // We do not know a client's read timeout, so a true Date in a ttl could not be told from that of a proxy's own error.

@@ -31,7 +31,6 @@ func TestNoLagPaceOrTTLMakesALateCallPassForASlowClock(t *testing.T) {
 			conn := c.dial()
 			in := bufio.NewReader(conn)
 			for number := 1; number <= 25; number++ {
-				time.Sleep(2 * time.Second)
 				r := c.attemptAt(time.Now().Add(-5*time.Minute), number, time.Now().Add(time.Minute))
 				if !oneConnection {
 					c.sendAlone(r).is("503 ServiceUnavailable")
@@ -97,6 +96,38 @@ func TestAnEchoThatIsHeldUpUndoesNoLaterCall(t *testing.T) {
 				c.do("GET /bkt/k", "").holds("later")
 			})
 		})
+	}
+}
+
+func TestAnEchoExcusesOnlyTheKeyForWhichItWasRefused(t *testing.T) {
+	for name, w := range map[string]lateWrite{
+		"copy":        {line: "PUT /bkt/k", headers: []string{"X-Amz-Copy-Source: bkt/source"}},
+		"rename":      {line: "PUT /bkt/k?renameObject", headers: []string{"X-Amz-Rename-Source: source"}},
+		"delete many": {line: "POST /bkt?delete", body: "<Delete><Object><Key>source</Key></Object><Object><Key>k</Key></Object></Delete>"},
+	} {
+		for _, heldUp := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", held up: ", heldUp), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					_, c := withBucket(t)
+					behind := func() time.Time { return time.Now().Add(-time.Minute) }
+					c.do("PUT /bkt/source", "another machine's").is("200")
+					attempt := func(ttl string) *http.Request {
+						return c.signedAt(behind(), w.line, w.body, append(w.headers, "User-Agent: Botocore/1.43", "Amz-Sdk-Request: ttl="+ttl)...)
+					}
+					heard, err := http.ParseTime(c.sendAlone(attempt("")).is("503 ServiceUnavailable").header.Get("Date"))
+					must(t, err)
+					echo := attempt(heard.Format("20060102T150405Z"))
+					if !heldUp {
+						c.sendAlone(echo).is("200")
+						return
+					}
+					time.Sleep(8 * time.Second)
+					c.sendAlone(c.signedAt(behind(), "PUT /bkt/k", "later")).is("200")
+					c.sendAlone(echo).is("503 ServiceUnavailable")
+					c.do("GET /bkt/k", "").holds("later")
+				})
+			})
+		}
 	}
 }
 

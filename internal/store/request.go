@@ -126,7 +126,7 @@ func (w *Write) NoteSentAt(sent time.Time) {
 }
 
 // NoteHeard says that the request was sent after its client had been refused for a write with that date (LateFor). It is
-// then late only for a write with a later date. It is recorded as later itself, or it could be undone by a request that
+// then late only for a later write of that subject, or a write of another. It is recorded as later itself, or it could be undone by a request that
 // has the same proof and is held up.
 func (w *Write) NoteHeard(date time.Time) {
 	w.mu.Lock()
@@ -135,7 +135,7 @@ func (w *Write) NoteHeard(date time.Time) {
 	w.origin.Signed = max(w.origin.Signed, uint64(min(w.heard+1, w.arrived)))
 }
 
-// LateFor returns the date of the write for which the request has been refused as late, if it has been.
+// LateFor returns the date of the write for which the request has been refused as late, if it has been for one subject alone.
 func (w *Write) LateFor() (date time.Time, refused bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -181,17 +181,19 @@ func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
 	}
 	w.dateChecked = true
 	ops = slices.DeleteFunc(slices.Concat(ops, w.sources), func(op catalog.Op) bool { return op == nil })
-	sent, gap := w.sent, int64(catalog.ClearlyLater)
+	gap := uint64(catalog.ClearlyLater)
 	if w.arrived-w.sent >= clearlyLate {
 		gap = 1
 	}
-	if w.heard >= sent+gap {
-		sent, gap = w.heard, 1
-	}
-	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(sent)}, uint64(gap), ops)
-	if later != 0 {
-		w.lateFor = int64(later)
+	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}, gap, ops)
+	switch {
+	case err != nil || later.Date == 0:
+		return err
+	case later.Several: // one date cannot say which of those writes its client has heard of
 		return object.ErrSuperseded
+	case int64(later.Date) <= w.heard:
+		return nil
 	}
-	return err
+	w.lateFor = int64(later.Date)
+	return object.ErrSuperseded
 }

@@ -20,4 +20,4 @@ To acknowledge the write and drop it would lose the first one's.
 
 **Checked** by a developer of the log, who did not write this argument, by reading. It holds for any one write. Which of the two is harmed is a choice, and a refusal loses nothing.
 
-**Test.** `TestAClockThatIsAFewSecondsBehindSucceedsWithinFourAttemptsAndNoProof` in `internal/s3api` holds what is left: the next attempt of such a client succeeds.
+**Test.** `TestAClockThatIsAFewSecondsBehindSucceedsWithinFourAttemptsAndNoProof` in `internal/s3api` holds what is left: such a client succeeds within four attempts.

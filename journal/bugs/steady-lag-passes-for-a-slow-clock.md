@@ -15,6 +15,8 @@
 | botocore and the Go SDK | one 503 for each connection | one 503 for each such write, which takes 2 s for the Go SDK |
 | any other, botocore without a read timeout, or behind a proxy that replaces `Date` | one 503 for each connection, or three for each call | refused until its date has passed the other write's. Four attempts cover a clock that is 6 s behind. If the other client never stops writing that object, it is never served |
 
+A tester measured boto3 with a clock 6 s behind. Beside a writer of 2 to 3 PUTs a second, 8 of its 27 PUTs failed all five attempts, where none of 313 had. And after one other write, a loop of PUTs of that key went on getting one 503 each. A request with later writes on two of its keys gets no stamp, and waits for its clock.
+
 The header `Mayfly-Lag` is gone, and `Mayfly-Late` is new. Either side ignores the one that it does not know.
 
 **Tests.** `TestNoLagPaceOrTTLMakesALateCallPassForASlowClock` and `TestASlowClockSucceedsAtTheAttemptThatEchoesItsRefusal` in `internal/s3api` fail without the fix. `TestClients/slow-clocks` in `test/clients` drives the real boto3, directly and through agents.

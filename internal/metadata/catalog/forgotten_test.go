@@ -31,7 +31,7 @@ func afterManyChanges(t *testing.T, deleted ...string) func(signed uint64) bool 
 		put := catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}
 		late, err := c.SignedLater(t.Context(), catalog.Origin{Signer: signer, Signed: signed}, catalog.ClearlyLater, []catalog.Op{put})
 		must(t, err)
-		return late != 0
+		return late.Date != 0
 	}
 }
 
@@ -76,7 +76,7 @@ func TestADateIsNotTakenForNoneOnceAnEarlierLeaderHasTrimmedItsSlotOrItsSpillIsC
 		_, err := c.Apply(t.Context(), head, log.entries)
 		must(t, err)
 		put := catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}
-		if late, err := c.SignedLater(t.Context(), catalog.Origin{Signer: signer, Signed: firstDate - 4}, catalog.ClearlyLater, []catalog.Op{put}); late == 0 || err != nil {
+		if late, err := c.SignedLater(t.Context(), catalog.Origin{Signer: signer, Signed: firstDate - 4}, catalog.ClearlyLater, []catalog.Op{put}); late.Date == 0 || err != nil {
 			t.Errorf("trimmed %v: the PUT passes: %v", trimmed, err)
 		}
 	}

@@ -190,12 +190,34 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 	return p.rankIn(slots[0]) > o.Attempt, err
 }
 
-// SignedLater returns the date of a write that ops could undo, if the same signer signed it at least gap seconds later,
-// and otherwise 0. A request that is older than all that the catalog remembers could undo one.
-func (c *Catalog) SignedLater(ctx context.Context, o Origin, gap uint64, ops []Op) (date uint64, _ error) {
-	var places []place
+// Later describes the writes that a request could undo. The zero value says that there are none.
+type Later struct {
+	Date uint64 // of the latest
+	// Several says that they are writes of more than one subject.
+	Several bool
+}
+
+// SignedLater returns the writes that ops could undo, and that the same signer signed at least gap seconds later.
+// A request that is older than all that the catalog remembers could undo some.
+func (c *Catalog) SignedLater(ctx context.Context, o Origin, gap uint64, ops []Op) (Later, error) {
+	var subjects []string
 	for _, op := range ops {
-		places = append(places, o.datePlaces(op.scope().undoes)...)
+		subjects = append(subjects, op.scope().undoes...)
 	}
-	return c.latestDateFrom(ctx, places, o.Signed+gap)
+	slices.Sort(subjects)
+	return c.laterIn(ctx, o.datePlaces(slices.Compact(subjects)), o.Signed+gap)
+}
+
+// laterIn halves the places until it has found two that have a date from the given one on, or the only one.
+func (c *Catalog) laterIn(ctx context.Context, places []place, from uint64) (Later, error) {
+	date, err := c.latestDateFrom(ctx, places, from)
+	if date == 0 || err != nil || len(places) == 1 {
+		return Later{Date: date}, err
+	}
+	left, err := c.laterIn(ctx, places[:len(places)/2], from)
+	if left.Several || err != nil {
+		return Later{date, true}, err
+	}
+	right, err := c.laterIn(ctx, places[len(places)/2:], from)
+	return Later{max(date, left.Date, right.Date), right.Several || left.Date != 0 && right.Date != 0}, err
 }
