@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/s3api"
 )
@@ -127,6 +128,26 @@ func TestASenderIsJudgedByWhatArrivesAndNotByItsHTTPChunks(t *testing.T) {
 func TestALinkedWriteOutlastsTheBucketsPatienceWithItsClient(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
+	c.timeOutTheFirstPut()
+	data := strings.Repeat("x", 2<<20)
+	c.do("PUT /refs/k", data).is("200")
+	c.direct.do("GET /refs/k", "").holds(data)
+}
+
+func TestALinkedPartOutlastsTheBucketsPatienceWithItsClient(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	id := c.do("POST /refs/k?uploads", "").is("200").all("UploadId")
+	c.timeOutTheFirstPut()
+	var failure error
+	if got := c.do("PUT /refs/k?partNumber=1&uploadId="+id, strings.Repeat("x", 2<<20)); got.status != http.StatusOK {
+		failure = fmt.Errorf("the part got %d", got.status)
+	}
+	knownissue.Expect(t, "bugs/paused-linked-part-fails.md", failure)
+}
+
+// timeOutTheFirstPut has the bucket answer as S3 does when a body has been silent for 20 s.
+func (c *linkRig) timeOutTheFirstPut() {
 	var puts atomic.Int64
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method != http.MethodPut || puts.Add(1) > 1 {
@@ -137,7 +158,4 @@ func TestALinkedWriteOutlastsTheBucketsPatienceWithItsClient(t *testing.T) {
 		_, _ = io.WriteString(w, "<Error><Code>RequestTimeout</Code></Error>")
 		return true
 	})
-	data := strings.Repeat("x", 2<<20)
-	c.do("PUT /refs/k", data).is("200")
-	c.direct.do("GET /refs/k", "").holds(data)
 }

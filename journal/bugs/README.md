@@ -42,6 +42,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup that had been overtaken copied spoilt segments over the finished one's](overtaken-backup-spoils-the-next.md)
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
 - [An export passed over an entry that had only its copy, and exited with 0](export-passes-over-a-lone-copy.md)
+- [A part of a linked upload gets 503 if its client pauses for 20 s](paused-linked-part-fails.md)
 - [Paused tasks, and a linked key's first read, kept reads at a full gateway](reads-that-could-not-spill.md)
 - [In a link's outage, pages' warm reads got 503 or stalled](pages-wait-for-a-links-cors-rules.md)
 - [After a rebuild of the catalog, an instance that missed an eviction can serve the object](rebuilt-catalog-forgets-an-eviction.md)
