@@ -4,6 +4,7 @@ package backup
 // with a thousand would leave a gateway's few next to nothing. See journal/bugs/backup-starves-writes.md.
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"sync"
@@ -12,20 +13,24 @@ import (
 
 const (
 	fewestCopies = 2
-	// A copy is held up if it takes over briskCopy, and over twice as long as the quickest of its size. A bucket that is
-	// merely far away, or that limits each connection, is no slower for more copies, and so gets them.
+	// Copies of one size are held up if they take over briskCopy on average, and over twice as long as at their best. A bucket
+	// that is merely far away or uneven, or that limits each connection, is no slower for more copies, and so gets them.
 	briskCopy = time.Second
+	averaged  = 8 // copies, roughly
 )
 
-// window widens by one for each copy that ends briskly, and narrows by one for each that was held up.
+// window widens by one for each copy that ends briskly, and narrows by one for each that ends while they are held up.
 type window struct {
 	ended chan struct{} // for the one goroutine that begins copies
 
 	mu            sync.Mutex
 	width, copies int
 	bytes         int64
-	quickest      [64]time.Duration // by the bits of a size
+	times         [64]times // by the bits of a size
 }
+
+// times has a running average of how long copies take, and the least that it has been.
+type times struct{ usual, best time.Duration }
 
 func newWindow() *window { return &window{ended: make(chan struct{}, 1), width: fewestCopies} }
 
@@ -56,14 +61,16 @@ func (w *window) take(size int64) bool {
 func (w *window) leave(size int64, took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	quickest := &w.quickest[bits.Len64(uint64(size))]
-	if *quickest == 0 || took < *quickest || w.width == fewestCopies { // so few hold nobody up, so the bucket has changed
-		*quickest = took
+	t := &w.times[bits.Len64(uint64(size))]
+	t.usual = cmp.Or(t.usual, took)
+	t.usual += (took - t.usual) / averaged
+	if t.best == 0 || t.usual < t.best || w.width == fewestCopies { // so few hold nobody up, so the bucket has changed
+		t.best = t.usual
 	}
-	switch {
-	case took > max(briskCopy, 2**quickest):
+	switch limit := max(briskCopy, 2*t.best); {
+	case t.usual > limit:
 		w.width--
-	case 2*w.copies > w.width: // or else it shows nothing of a wider window
+	case took <= limit*2/3 && 2*w.copies > w.width: // it doubles in a round, so it must stop early. If half is unused, nothing is learnt.
 		w.width = min(w.width+1, parallelCopies)
 	}
 	w.copies--

@@ -51,3 +51,11 @@ func TestABackupWidensAtABucketThatIsOnlyFarAway(t *testing.T) {
 		t.Errorf("only %d segments are read at once", most)
 	}
 }
+
+func TestABackupWidensAtABucketWhoseTimesAreUneven(t *testing.T) {
+	var calls atomic.Int64
+	uneven := func(int64) time.Duration { return time.Duration(1+calls.Add(1)*3%5) * time.Second / 2 }
+	if most := mostAtOnce(t, uneven); most < 64 {
+		t.Errorf("only %d segments are read at once", most)
+	}
+}
