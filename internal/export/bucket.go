@@ -111,26 +111,22 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	isOutdated := from.isKnown() && !from.names(v)
+	metadata, hasRoom := metadataOf(v)
+	isOutdated := from.isOf(v.Key) && !from.names(v)
+	// An export that is killed, or of release 62376a93, leaves an object without an origin if its metadata has no room.
+	mayBeUnfinished := !from.isOf(v.Key) && !hasRoom
 	holds := func(v object.Version) bool { return b.holds(ctx, key, found, v) }
 	switch {
 	case b.Overwrite:
 		return from.names(v) && holds(v), ctx.Err()
 	case isOutdated && slices.ContainsFunc(from.versions(aws.ToInt64(found.ContentLength)), holds):
-	case !from.isKnown() && lacksMetadata(found, v), !holds(v):
+	case mayBeUnfinished && !hasMetadata(found, metadata), !holds(v):
 		return false, cmp.Or(ctx.Err(), errOccupied)
-	case !isOutdated:
+	case !isOutdated && !mayBeUnfinished:
 		return true, nil
 	}
 	b.replaceable.Store(key, found.ETag) // the bytes are an export's, or the version's own
 	return false, nil
-}
-
-// lacksMetadata reports whether an object without an origin may be an export's all the same, and out of date. An export that
-// is killed leaves such objects, if their metadata has no room for the origin.
-func lacksMetadata(found *s3.HeadObjectOutput, v object.Version) bool {
-	metadata, hasOrigin := metadataOf(v)
-	return !hasOrigin && !hasMetadata(found, metadata)
 }
 
 // head returns nil for a key that is absent.

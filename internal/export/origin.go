@@ -32,12 +32,13 @@ const (
 	mostMetadata = 2 << 10
 )
 
-// An origin has a version's date, its ETag, and its stamp, which changes with its tags too. If it has parts, their sizes
-// follow, without which the ETag cannot be checked. A run of equal ones is written COUNTxSIZE.
+// An origin has a version's date, its ETag, and its stamp, which changes with its tags too. A hash of its key follows, since
+// a copy of the object keeps the origin. If it has parts, their sizes come last, without which the ETag cannot be checked. A run
+// of equal ones is written COUNTxSIZE. Release 62376a93 wrote only the first three.
 type origin string
 
 func originOf(v object.Version) origin {
-	text := fmt.Appendf(nil, "%s %s %d", v.Modified.UTC().Format(time.RFC3339), v.ETag, v.Stamp)
+	text := []byte(startOfOrigin(v) + " " + hashOfKey(v.Key))
 	count := 0
 	for i, p := range v.Parts {
 		count++
@@ -49,24 +50,30 @@ func originOf(v object.Version) origin {
 	return origin(text)
 }
 
-// names reports whether it is a version's. Release 62376a93 left the sizes out.
-func (o origin) names(v object.Version) bool {
-	v.Parts = nil
-	return strings.HasPrefix(string(o)+" ", string(originOf(v))+" ")
+func startOfOrigin(v object.Version) string {
+	return fmt.Sprintf("%s %s %d", v.Modified.UTC().Format(time.RFC3339), v.ETag, v.Stamp)
 }
 
-// isKnown reports whether it has the form of an origin.
-func (o origin) isKnown() bool { return len(strings.Fields(string(o))) >= 3 }
+// names reports whether it is a version's.
+func (o origin) names(v object.Version) bool {
+	return o == originOf(v) || o == origin(startOfOrigin(v))
+}
 
-// versions returns each that a known origin can mean, for an object that has that size now.
+// isOf reports whether an export can have given it to a key.
+func (o origin) isOf(key string) bool {
+	fields := strings.Fields(string(o))
+	return len(fields) == 3 || len(fields) > 3 && fields[3] == hashOfKey(key)
+}
+
+// versions returns each that an origin of its key can mean, for an object that has that size now.
 func (o origin) versions(size int64) []object.Version {
 	fields := strings.Fields(string(o))
 	v := object.Version{Digest: object.Digest{ETag: fields[1]}}
-	if len(fields) == 3 {
+	if len(fields) <= 4 {
 		v.Size = size
 		return inUsualParts(v)
 	}
-	for _, run := range fields[3:] {
+	for _, run := range fields[4:] {
 		before, after, _ := strings.Cut(run, "x")
 		count, badCount := strconv.Atoi(before)
 		each, badSize := strconv.ParseInt(after, 10, 64)

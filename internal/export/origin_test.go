@@ -202,12 +202,30 @@ func TestAnOriginWithoutSizesStillTellsAnExportsObjectFromAnEdit(t *testing.T) {
 			sum := md5.Sum([]byte(parts[0]))
 			old.ETag = fmt.Sprintf("%x-1", md5.Sum(sum[:]))
 		}
-		old.Parts = nil // as release 62376a93 wrote it
 		data := strings.Join(parts, "")
-		d.objects["k"] = held{header: http.Header{"X-Amz-Meta-Mayfly-Origin": {string(originOf(old.Version))}}}
+		d.objects["k"] = held{header: http.Header{"X-Amz-Meta-Mayfly-Origin": {startOfOrigin(old.Version)}}} // as release 62376a93 wrote it
 		d.edit("X" + data[1:])
 		d.expect("an edit", sampleOf(2, "a", "second"), nothing, false, errOccupied, "X"+data[1:])
 		d.edit(data)
 		d.expect("its own object", sampleOf(2, "a", "second"), nothing, true, nil, "second")
 	}
+}
+
+func TestAnExportSparesItsObjectOnceSomebodyHasMovedThatToAnotherKey(t *testing.T) {
+	d, draft := newDestination(t), sampleOf(1, "a", "draft")
+	draft.Key = "draft"
+	_, err := d.export(draft, nothing)
+	must(t, err)
+	d.mu.Lock()
+	d.objects["k"] = d.objects["draft"]
+	d.mu.Unlock()
+	d.expect("over the moved object", sampleOf(2, "a", "final"), nothing, false, errOccupied, "draft")
+}
+
+func TestAnObjectThatLacksItsOriginForWantOfRoomGetsOne(t *testing.T) {
+	d, note := newDestination(t), strings.Repeat("a", 2040)
+	d.objects["k"] = held{[]byte("first"), http.Header{"X-Amz-Meta-Note": {note}}}
+	d.expect("the same bytes", sampleOf(1, note, "first"), nothing, true, nil, "first")
+	d.expect("again", sampleOf(1, note, "first"), nothing, false, nil, "first")
+	d.expect("other bytes", sampleOf(2, note, "second"), nothing, true, nil, "second")
 }

@@ -3,6 +3,7 @@ package export
 // This file tells the files that an export has written from all others, which it must not replace.
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,14 +20,17 @@ var errOccupied = fmt.Errorf("%w: its name holds other bytes, which no export wr
 // markName is the extended attribute in which an export notes the size and date that it gave a file.
 const markName = "user.mayfly.exported"
 
-// blobsName is the one in which it notes the blobs that the file was written from.
-const blobsName = "user.mayfly.blobs"
+// These have the blobs that the file was written from, and a hash of its key, since a file that is moved keeps its mark.
+const blobsName, keyName = "user.mayfly.blobs", "user.mayfly.key"
+
+func hashOfKey(key string) string { return fmt.Sprintf("%.6x", sha256.Sum256([]byte(key))) }
 
 func markOf(info fs.FileInfo) string { return fmt.Sprint(info.Size(), info.ModTime().UnixNano()) }
 
 // mark gives up quietly where the file system has no extended attributes. A later export may then need --overwrite.
 func mark(file *os.File, v object.Version) {
 	if info, err := file.Stat(); err == nil {
+		_ = unix.Fsetxattr(int(file.Fd()), keyName, []byte(hashOfKey(v.Key)), 0)
 		_ = unix.Fsetxattr(int(file.Fd()), blobsName, []byte(stripe.NameOf(v.Blobs).String()), 0)
 		_ = unix.Fsetxattr(int(file.Fd()), markName, []byte(markOf(info)), 0)
 	}
@@ -60,6 +64,9 @@ func (f *Folder) checkOwn(v object.Version, info fs.FileInfo) error {
 		return errors.Join(errOccupied, err)
 	}
 	defer file.Close()
+	if key := attributeOf(file, keyName); key != "" && key != hashOfKey(v.Key) {
+		return errOccupied
+	}
 	if attributeOf(file, markName) == markOf(info) {
 		return nil
 	}

@@ -42,3 +42,18 @@ func TestAFileDoesNotPassForOtherBytesWithItsETag(t *testing.T) {
 	must(t, os.Chtimes(folder.root.Name()+"/k", first.Modified, first.Modified.AddDate(1990, 0, 0)))
 	expect("a file that somebody has touched, and which could not be replaced", twin, true)
 }
+
+func TestAnExportSparesItsFileOnceSomebodyHasMovedThatToAnotherName(t *testing.T) {
+	r := newRig(t)
+	draft, _ := r.put("draft", 10)
+	r.export("")
+	if errors.Is(unix.Setxattr(r.dir, markName, nil, 0), errors.ErrUnsupported) {
+		t.Skip("this kernel keeps no extended attributes here")
+	}
+	must(t, os.Rename(r.dir+"/draft", r.dir+"/final"))
+	r.put("final", 20)
+	if _, reported := r.export("final"); len(reported) != 1 {
+		t.Errorf("reported %q", reported)
+	}
+	r.expectFiles(map[string][]byte{"final": draft})
+}
