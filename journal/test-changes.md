@@ -2467,7 +2467,7 @@ Each change was tried on a real record with planted requests, under the old judg
 
 | test | change | checked |
 | --- | --- | --- |
-| `newRigOn` in `internal/datapath` | It restored a stripe that had missed its instances once, and [failed if the hub still remembered the silence](bugs/paused-gateway-calls-instances-silent.md). It now goes on for up to 30 s, as a real directory does. Any other error still fails at once. No test's own steps or demands changed | not yet |
+| `newRigOn` in `internal/datapath` | It restored a stripe that had missed its instances once, and [failed if the hub still remembered the silence](bugs/paused-gateway-calls-instances-silent.md). It now goes on for up to 30 s, as a real directory does. Any error but silence or a timeout still fails at once. No test's own steps or demands changed | not yet |
 
 ## A slow clock is believed only on proof
 

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	bucketclient "mayfly/internal/backing"
+	"mayfly/internal/base/knownissue"
 	"mayfly/lab/cluster/labtest"
 )
 
@@ -64,6 +68,23 @@ func TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar(t *testing.T) {
 	_, err := s.client(9200).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("mayfly")})
 	must(t, err)
 	s.expectExit(soleMember+siteBucket+" --dir "+t.TempDir(), "--sidecar")
+}
+
+func TestALaterVersitygwWithASidecarIsRefusedToo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.start(9200, versitygw(t), "--port IP:9200 --quiet posix --fsync --sidecar "+t.TempDir()+" "+t.TempDir())
+	_, err := s.client(9200).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("mayfly")})
+	must(t, err)
+	bare := bucketclient.NewS3(bucketclient.Config{
+		Endpoint: s.url(9200), Region: siteRegion, Bucket: "mayfly", Stall: patience, Credentials: credentials.NewStaticCredentialsProvider(siteKey, siteSecret, ""),
+	})
+	var failure error
+	if err := bucketclient.WithVetting(bucketclient.WithRetry(bare), bare).Vet(t.Context(), slog.New(slog.DiscardHandler)); !errors.Is(err, bucketclient.ErrAttributesApart) {
+		must(t, err)
+		failure = errors.New("it passes the tests of a node's start")
+	}
+	knownissue.Expect(t, "bugs/later-sidecar-is-not-refused.md", failure)
 }
 
 func TestARepairLeavesABackupAlone(t *testing.T) {
