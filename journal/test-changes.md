@@ -2557,3 +2557,9 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | `TestOnlyTheFirstOpeningOfABackupPauses` | The function that it called is now a step of the rebuild. `TestOnlyTheFirstOpeningOfABackupPausesEvenIfItsManifestComesLate` has its three buckets, through a real rebuild, and adds a late manifest | not yet |
 | `TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild` | It demanded that the export after the rebuild succeed, which [is the bug](bugs/late-members-claim-is-ignored.md). It now demands the same failure as before the rebuild | not yet |
 | the testers' cases of a catalog that was replaced while it ran | One whose old members answer is now refused at the takeover, and then shows nothing more. `TestACatalogThatMissedItsReplacementExits`, and the upgrade tests that stop the old members by a signal, keep an old catalog that cannot be asked. None of them changed | not yet |
+
+## A mount's locks go by name
+
+| test | change | checked |
+| --- | --- | --- |
+| `locksOutlastOthersUse` in `test/mount` | It demands the same refusal and the same ESTALE. It now also has a holder that has written, other bytes, `fcntl` locks, and a later descriptor whose append must be stored | not yet |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mayfly/internal/mount/draft"
+	"mayfly/internal/mount/remote"
 )
 
 // edit is a change of a file's size or attributes. What is nil stays.
@@ -15,10 +16,8 @@ type edit struct {
 	size        *int64
 	permissions *uint32
 	modified    *time.Time
-	// opened is the epoch of the descriptor that it comes from, or 0. A close will follow if there is one. So it will
-	// after byOpen, unless that open fails after all.
-	opened uint64
-	byOpen bool
+	// byDescriptor says that a close will follow. So does byOpen, unless that open fails after all.
+	byDescriptor, byOpen bool
 }
 
 // edit publishes the change at once, unless a close is still to come that will. If it fails, the file is as it was.
@@ -32,10 +31,13 @@ func (f *file) edit(ctx context.Context, e edit) error {
 	defer f.leave()
 	f.changing.Lock()
 	defer f.changing.Unlock()
+	if f.isDiscarded() && !e.byDescriptor { // its last writer has left since the lookup
+		return errReplaced
+	}
 	if e.size != nil && *e.size > 0 {
 		f.adoptParts(ctx)
 	}
-	if e.opened == 0 && !e.byOpen && !f.changed() {
+	if !e.byDescriptor && !e.byOpen && !f.changed() {
 		return f.editAtOnce(ctx, e)
 	}
 	f.mu.Lock()
@@ -45,15 +47,11 @@ func (f *file) edit(ctx context.Context, e edit) error {
 	}
 	f.apply(e)
 	f.untried = f.untried || !e.byOpen
-	f.overtaken = f.overtaken || e.opened != 0 && e.opened != f.epoch
 	return nil
 }
 
 // editAtOnce is for a file that has no other changes. Its scratch file is cut last, since that cannot be taken back.
 func (f *file) editAtOnce(ctx context.Context, e edit) error {
-	if !f.version().Exists() && !f.isUnlinked() {
-		return errReplaced
-	}
 	if e.size != nil {
 		f.settled.Lock()
 		defer f.settled.Unlock()
@@ -63,20 +61,31 @@ func (f *file) editAtOnce(ctx context.Context, e edit) error {
 	f.apply(e)
 	f.mu.Unlock()
 
-	err := f.publishLocked(ctx)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if err != nil {
-		f.draft = books
-		f.attributes = over.Attributes
-		f.forgetChanges()
-		if f.published.ID != over.ID { // it has taken effect after all, or the same bytes have another version
-			f.revert()
-		}
+	if err := f.publishLocked(ctx); err != nil {
+		f.takeBack(books, over)
 		return err
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.spoilt = f.cutScratch(e, books.Size()) // or old bytes could show where the file grows again
 	return nil
+}
+
+// takeBack undoes an edit that has failed. If that has taken effect all the same, its version now counts as another's.
+func (f *file) takeBack(books *draft.Draft, over remote.Version) {
+	_, unlock := f.lockName()
+	defer unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.draft = books
+	f.published = over
+	f.attributes = over.Attributes
+	f.newBytes = false
+	f.newAttributes = false
+	f.dated = false
+	f.disowned = false
+	f.failure = nil
+	f.doubts = nil
 }
 
 func (f *file) cutScratch(e edit, oldSize int64) error {
@@ -101,20 +110,4 @@ func (f *file) apply(e edit) {
 		f.dated = true
 	}
 	f.newAttributes = f.newAttributes || f.attributes != before
-}
-
-// forgetChanges is for changes that could not be published, and are being taken back. It needs changing and mu.
-func (f *file) forgetChanges() {
-	f.newBytes = false
-	f.newAttributes = false
-	f.dated = false
-	f.untried = false
-	f.askedForParts = false
-	f.overtaken = false
-	f.failure = nil
-	f.spoilt = nil
-	f.abandoned = append(f.abandoned, f.doubts...)
-	f.doubts = nil
-	f.upload.abandon()
-	f.upload = nil
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,8 +13,6 @@ import (
 	"mayfly/internal/mount/scratch"
 )
 
-const firstEpoch = 1
-
 var errReplaced = fmt.Errorf("%w: the file has been replaced or deleted", syscall.ESTALE)
 
 // file is the inode of a regular file or a symbolic link: one version, and those that this mount makes of it.
@@ -23,7 +20,8 @@ var errReplaced = fmt.Errorf("%w: the file has been replaced or deleted", syscal
 // Locks are taken in this order: changing, settled, the lock of its name, tree.mu, mu.
 type file struct {
 	inode
-	tree *tree
+	tree  *tree
+	locks *lockedName // nil until a program asks for one; tree.mu guards it
 
 	// changing is held throughout each change and each publishing, so that what is published is a state that the file had.
 	changing sync.Mutex
@@ -41,7 +39,6 @@ type file struct {
 	users      int
 	*session        // nil unless it has users
 	discarded  bool // it has changes that will never be published, and so serves only those who have it open
-	reverted   bool // the kernel's pages may have changes that have been taken back
 }
 
 // session is what a file has while it is open.
@@ -57,17 +54,11 @@ type session struct {
 	failure                 error // of that attempt
 	spoilt                  error // why bytes that were written to a mapping have been lost
 
-	// epoch counts from 1, and grows whenever the file takes on another's version. overtaken says that the draft has
-	// changes from an earlier epoch, or from a descriptor that was opened in one.
-	epoch     uint64
-	overtaken bool
-
-	// doubts are the failed writes of the draft, any of which may have taken effect. abandoned are those of changes that
-	// have been taken back.
-	doubts, abandoned []remote.Write
-	// released ends once a close that has failed is known to have been the last, or not to have been. It may be nil.
-	released     context.Context
-	noteReleased context.CancelFunc
+	// disowned says that a close has failed, or that the draft rests on a version that has been replaced. Unless it is
+	// published after all, the draft serves only those who have it open.
+	disowned bool
+	// doubts are the failed writes of the draft, any of which may have taken effect.
+	doubts []remote.Write
 
 	// These need only changing.
 	upload        *upload
@@ -89,24 +80,18 @@ func (f *file) stat() (remote.Attributes, int64) {
 
 // standsFor reports whether a lookup that has found a version should lead to this file. It needs the name's lock.
 //
-// The kernel's pages and locks belong to the inode, so the file keeps its name for as long as it shows the version's
-// bytes. If that version is another's, whatever was opened for writing before it can no longer be published.
+// A file that nobody has open also stands for another's version with the same bytes, so that the kernel keeps its pages.
+// One that is open never does, since its descriptors could then change that version.
 func (f *file) standsFor(v remote.Version) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	isOpen := f.session != nil
 	switch {
-	case f.discarded, !v.Exists() && !f.changed(), isOpen && f.isStale() && !f.shows(v):
+	case f.discarded, isOpen && f.disowned:
 		return false
 	case v.ID == f.published.ID, f.published.IsSameWrite(v), isOpen && made(f.doubts, v):
-	case isOpen && f.writers == 0 && !f.changed() && made(f.abandoned, v):
-		f.published = v
-		f.revert()
-	case !f.shows(v):
+	case isOpen || v.ETag != f.published.ETag || v.Mode&syscall.S_IFMT != f.attributes.Mode&syscall.S_IFMT:
 		return false
-	case isOpen:
-		f.overtaken = f.changed()
-		f.epoch++
 	}
 	f.published = v
 	if !f.changed() {
@@ -115,45 +100,9 @@ func (f *file) standsFor(v remote.Version) bool {
 	return true
 }
 
-// shows reports whether the file has a version's bytes. It needs mu.
-func (f *file) shows(v remote.Version) bool {
-	switch {
-	case !v.Exists() || v.Mode&syscall.S_IFMT != f.attributes.Mode&syscall.S_IFMT:
-		return false
-	case f.session != nil && f.draft.Size() == 0 && f.published.Size == 0: // as is a lock file that two machines create
-		return v.Size == 0
-	}
-	return v.ETag == f.published.ETag && (f.session == nil || !f.newBytes)
-}
-
-// isStale reports whether the draft is known to rest on a version that has been replaced. It needs mu.
-func (s *session) isStale() bool { return s.overtaken || errors.Is(s.failure, syscall.ESTALE) }
-
 // made reports whether one of some writes has made a version.
 func made(writes []remote.Write, v remote.Version) bool {
 	return slices.ContainsFunc(writes, func(w remote.Write) bool { return w.Made(v) })
-}
-
-// revert gives an open file the bytes and attributes of its published version again. It needs mu.
-func (f *file) revert() {
-	f.draft = draft.New(f.published.Size)
-	if f.published.Exists() {
-		f.attributes = f.published.Attributes
-	}
-	f.reverted = true
-	f.scratch.Close()
-	f.scratch = nil
-	if f.base != nil && f.base.ETag != f.published.ETag {
-		f.base.Close()
-		f.base = nil
-	}
-}
-
-// keepsPages reports whether the kernel may go on using the pages that it has of the file.
-func (f *file) keepsPages() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return !f.reverted
 }
 
 // use begins or joins the file's session. If it succeeds, leave must follow.
@@ -164,7 +113,7 @@ func (f *file) use() error {
 		return errReplaced
 	}
 	if f.users++; f.session == nil {
-		f.session = &session{draft: draft.New(f.published.Size), epoch: firstEpoch}
+		f.session = &session{draft: draft.New(f.published.Size)}
 	}
 	return nil
 }
@@ -229,7 +178,7 @@ func (f *file) writeScratch(p []byte, offset int64) (int, error) {
 
 // write may write fewer bytes than it is given, and the program then learns why from its next call. But if they come
 // from a mapping, the program has long gone on. The file is then not what it wrote, and is never published again.
-func (f *file) write(ctx context.Context, p []byte, offset int64, opened uint64, mapped bool) (int, error) {
+func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (int, error) {
 	if offset > draft.MostBytes-int64(len(p)) {
 		return 0, syscall.EFBIG
 	}
@@ -238,7 +187,6 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, opened uint64,
 	f.adoptParts(ctx)
 	n, err := f.writeScratch(p, offset)
 	f.mu.Lock()
-	f.overtaken = f.overtaken || n > 0 && opened != f.epoch
 	if err != nil && mapped {
 		f.spoilt = err
 		f.newBytes = true
@@ -251,7 +199,7 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, opened uint64,
 	finished := f.draft.Write(draft.Range{From: offset, To: offset + int64(n)})
 	f.noteNewBytes()
 	f.untried = true
-	wanted := !f.unlinked && !f.overtaken && f.failure == nil
+	wanted := !f.unlinked && f.failure == nil
 	needsUpload := f.upload != nil || len(finished) > 0 || f.draft.KeepsParts()
 	f.mu.Unlock()
 	if wanted && needsUpload {

@@ -190,7 +190,7 @@ func (t *tree) unpublished(prefix string) (keys []string) {
 	defer t.mu.Unlock()
 	for key, f := range t.files[prefix] {
 		f.mu.Lock()
-		if !f.published.Exists() && f.changed() && !f.discarded && !f.isStale() {
+		if !f.published.Exists() && f.changed() && !f.discarded && !f.disowned {
 			keys = append(keys, key)
 		}
 		f.mu.Unlock()

@@ -3,7 +3,8 @@ package mount
 // This file translates the kernel's requests. It uses go-fuse's raw interface, since a name must be bound to its inode
 // under the name's lock, and the library's own tree does that only after a call has returned.
 //
-// An interrupt is ignored. Most signals are harmless, and a close that was cut short could not say what it had done.
+// An interrupt is ignored, except by a wait for a lock (locking.go). Most signals are harmless, and a close that was
+// cut short could not say what it had done.
 
 import (
 	"context"
@@ -17,6 +18,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"mayfly/internal/mount/ahead"
+	"mayfly/internal/mount/locks"
 	"mayfly/internal/mount/remote"
 )
 
@@ -27,8 +29,8 @@ const (
 	attributeLife = time.Hour
 	// mostIO is the longest request that Linux sends.
 	mostIO = 1 << 20
-	// reader is the handle of a descriptor that cannot write. That of any other is the epoch in which it was opened.
-	reader = 0
+	// writer is set in the handle of a descriptor that can write.
+	writer = 1
 
 	renameNoReplace = 1
 
@@ -42,8 +44,9 @@ type kernel struct {
 	ctx        context.Context
 	allowOther bool
 
-	lastListing atomic.Uint64
-	listings    sync.Map // of []entry, by an open folder's handle
+	locks      locks.Table
+	lastHandle atomic.Uint64
+	listings   sync.Map // of []entry, by an open folder's handle
 }
 
 func newKernel(ctx context.Context, t *tree, allowOther bool) *kernel {
@@ -109,6 +112,8 @@ func (k *kernel) attr(n node, owner fuse.Owner) fuse.Attr {
 	return attr
 }
 
+func (k *kernel) newHandle() uint64 { return k.lastHandle.Add(2 * writer) }
+
 func (k *kernel) file(id uint64) *file { return k.tree.node(id).(*file) }
 
 func (k *kernel) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -132,7 +137,7 @@ func (k *kernel) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOu
 	var e edit
 	if size, ok := in.GetSize(); ok {
 		e.size = new(int64(size))
-		e.opened, _ = in.GetFh()
+		_, e.byDescriptor = in.GetFh()
 	}
 	if permissions, ok := in.GetMode(); ok {
 		e.permissions = &permissions
@@ -158,7 +163,7 @@ func (k *kernel) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name stri
 
 func (k *kernel) Readlink(_ <-chan struct{}, in *fuse.InHeader) (target []byte, _ fuse.Status) {
 	f := k.file(in.NodeId)
-	_, err := k.tree.open(k.ctx, f, access{})
+	err := k.tree.open(k.ctx, f, access{})
 	if err == nil {
 		defer k.tree.release(k.ctx, f, false)
 		var got ahead.Bytes
@@ -198,26 +203,21 @@ func (k *kernel) Rename(_ <-chan struct{}, in *fuse.RenameIn, name, newName stri
 }
 
 func (k *kernel) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	out.OpenOut = fuse.OpenOut{Fh: firstEpoch, OpenFlags: fuse.FOPEN_KEEP_CACHE} // its close must publish it, whatever its flags
+	out.OpenOut = fuse.OpenOut{Fh: k.newHandle() | writer, OpenFlags: fuse.FOPEN_KEEP_CACHE} // its close must publish it, whatever its flags
 	return k.entered("create", &in.InHeader, name, &out.EntryOut, func(key string) (node, error) { return k.tree.create(k.ctx, key, in.Mode&0o7777) })
 }
 
 func (k *kernel) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	*out = fuse.OpenOut{OpenFlags: fuse.FOPEN_NOFLUSH}
+	*out = fuse.OpenOut{Fh: k.newHandle(), OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	f := k.file(in.NodeId)
 	a := access{write: in.Flags&(syscall.O_WRONLY|syscall.O_RDWR|syscall.O_TRUNC) != 0, truncate: in.Flags&syscall.O_TRUNC != 0}
 	if a.write {
-		out.OpenFlags = 0
+		out.Fh |= writer
 		if err := k.tree.checkMayWrite(k.ctx, f.name()); err != nil {
 			return k.status("open", f.name(), err)
 		}
 	}
-	var err error
-	out.Fh, err = k.tree.open(k.ctx, f, a)
-	if f.keepsPages() {
-		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
-	}
-	return k.status("open", f.name(), err)
+	return k.status("open", f.name(), k.tree.open(k.ctx, f, a))
 }
 
 func (k *kernel) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
@@ -242,16 +242,19 @@ func (r readResult) Done()     { r.lent.Done() }
 
 func (k *kernel) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	f := k.file(in.NodeId)
-	n, err := f.write(k.ctx, data, int64(in.Offset), in.Fh, in.WriteFlags&fuse.WRITE_CACHE != 0)
+	n, err := f.write(k.ctx, data, int64(in.Offset), in.WriteFlags&fuse.WRITE_CACHE != 0)
 	return uint32(n), k.status("write", f.name(), err)
 }
 
 // Flush is sent by every close. The kernel has first written the file's dirty pages.
 func (k *kernel) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if in.Fh == reader {
+	f := k.file(in.NodeId)
+	if held := k.tree.locksOf(f, false); held != nil {
+		defer k.locks.Close(held, in.Fh, in.LockOwner) // last, so that the next holder finds the file published
+	}
+	if in.Fh&writer == 0 {
 		return fuse.OK
 	}
-	f := k.file(in.NodeId)
 	return k.status("close", f.name(), f.close(k.ctx))
 }
 
@@ -262,11 +265,15 @@ func (k *kernel) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 
 // Release is sent some time after a descriptor's last close and its last munmap. Nobody waits for it.
 func (k *kernel) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	k.tree.release(k.ctx, k.file(in.NodeId), in.Fh != reader)
+	f := k.file(in.NodeId)
+	if held := k.tree.locksOf(f, false); held != nil {
+		k.locks.Release(held, in.Fh)
+	}
+	k.tree.release(k.ctx, f, in.Fh&writer != 0)
 }
 
 func (k *kernel) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	*out = fuse.OpenOut{Fh: k.lastListing.Add(1)}
+	*out = fuse.OpenOut{Fh: k.newHandle()}
 	return fuse.OK
 }
 

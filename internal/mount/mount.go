@@ -50,6 +50,11 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
 		prefix += "/"
 	}
+	if _, err := bucket.Entries(ctx, prefix, 1); err != nil {
+		return fmt.Errorf("cannot list the bucket: %w", err)
+	}
+	endTurn := takeTurn(ctx, c.Dir)
+	defer endTurn()
 	dir, err := prepare(c.Dir)
 	if err != nil {
 		return err
@@ -60,9 +65,6 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 	}
 	defer scratchDir.Close()
 	t := newTree(bucket, prefix, scratchDir, logger)
-	if _, err := bucket.Entries(ctx, prefix, 1); err != nil {
-		return fmt.Errorf("cannot list the bucket: %w", err)
-	}
 
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -76,6 +78,7 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 	if err = cmp.Or(err, deviceErr); err != nil {
 		return errors.Join(fmt.Errorf("cannot use the mount on %s: %w", dir, err), detach(dir))
 	}
+	endTurn()
 	logger.Info("mounted", "dir", dir)
 
 	select {
@@ -95,7 +98,7 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 func (c Config) options(logger *slog.Logger) *fuse.MountOptions {
 	o := &fuse.MountOptions{
 		Name: "mayfly", FsName: "mayfly", DirectMount: true, AllowOther: c.AllowOther,
-		MaxWrite: mostIO, MaxBackground: mostBackground, DisableSplice: true, DisableXAttrs: true, DisableReadDirPlus: true,
+		MaxWrite: mostIO, MaxBackground: mostBackground, DisableSplice: true, DisableXAttrs: true, DisableReadDirPlus: true, EnableLocks: true,
 		// An inode's bytes never change behind the kernel's back. And a truncating open must not publish an empty file.
 		ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
 		Logger: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),

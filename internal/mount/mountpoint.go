@@ -4,21 +4,45 @@ package mount
 // makes sure that this is itself, or a dead one.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"mayfly/internal/base/sleep"
 )
+
+const turnLimit = 10 * time.Second
 
 // These are Linux's MNT_DETACH and FUSE_SUPER_MAGIC.
 const (
 	detachFlag = 2
 	fuseType   = 0x65735546
 )
+
+// takeTurn keeps two mounts that start together from both finding a folder free. It locks the folder's parent, which no
+// mount hides. Some other program may hold that lock for good, or it may not be had at all, so it does not wait for long.
+func takeTurn(ctx context.Context, dir string) (end func()) {
+	dir, _ = filepath.Abs(dir) // prepare reports a failure
+	if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+		dir = resolved
+	}
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithTimeout(ctx, turnLimit)
+	defer cancel()
+	for syscall.Flock(int(parent.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK && sleep.For(ctx, 10*time.Millisecond) {
+	}
+	return func() { parent.Close() }
+}
 
 // prepare returns the absolute path of a folder, from which it has cleared away a mount whose process is dead.
 func prepare(dir string) (string, error) {

@@ -49,6 +49,7 @@ func (f *file) publishLocked(ctx context.Context) error {
 	}
 	f.untried = false
 	f.failure = err
+	f.disowned = f.disowned || errors.Is(err, syscall.ESTALE)
 	return err
 }
 
@@ -110,10 +111,10 @@ func (f *file) isUnlinked() bool {
 	return f.unlinked
 }
 
-func (f *file) isOvertaken() bool {
+func (f *file) isDiscarded() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.overtaken
+	return f.discarded
 }
 
 func (f *file) tryToPublish(ctx context.Context) error {
@@ -217,12 +218,9 @@ func (f *file) commit(w remote.Write, send func() (remote.Version, error)) error
 	if f.isUnlinked() {
 		return nil
 	}
-	if f.isOvertaken() {
-		return errReplaced
-	}
 	v, err := send()
 	if err == nil {
-		f.tree.name(key, f) // a new file loses its name while another machine has a file there
+		f.tree.name(key, f) // it may have been disowned
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -237,7 +235,7 @@ func (f *file) commit(w remote.Write, send func() (remote.Version, error)) error
 	f.newBytes = false
 	f.failure = nil
 	f.doubts = nil
-	f.abandoned = nil
+	f.disowned = false
 	// An upload's attributes were fixed when it began. Only those that a program has set since are worth another request.
 	f.newAttributes = f.attributes.Mode != w.Mode || f.dated && !f.attributes.Modified.Equal(w.Modified)
 	if !f.newAttributes {

@@ -5,7 +5,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"os"
 	"syscall"
 
 	"mayfly/internal/mount/ahead"
@@ -98,9 +97,7 @@ func (f *file) tryToRead(ctx context.Context, p []byte, offset int64, renewals *
 	if len(inherited) == 1 && inherited[0].To-inherited[0].From == int64(len(p)) {
 		return f.readInherited(ctx, base, p, offset, renewals)
 	}
-	if _, err := local.ReadAt(p, offset); errors.Is(err, os.ErrClosed) { // it has been reverted
-		return ahead.Bytes{}, errMoved
-	} else if err != nil {
+	if _, err := local.ReadAt(p, offset); err != nil {
 		return ahead.Bytes{}, err
 	}
 	for _, run := range inherited {

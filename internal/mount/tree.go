@@ -5,7 +5,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -70,6 +69,7 @@ type tree struct {
 	nodes   map[uint64]node
 	folders map[string]*folder          // by prefix
 	files   map[string]map[string]*file // by their folder's prefix, and then by key
+	locked  map[string]*lockedName      // by key
 }
 
 type failedLookup struct {
@@ -83,7 +83,7 @@ func newTree(bucket *remote.Bucket, prefix string, dir *scratch.Dir, logger *slo
 		bucket: bucket, logger: logger, scratch: dir, began: time.Now(),
 		raced: expirable.NewLRU[string, struct{}](mostRaced, nil, racedFor), partSlots: make(chan struct{}, mostPartsUnderWay),
 		writable: expirable.NewLRU[string, struct{}](mostWritable, nil, writableFor),
-		nodes:    map[uint64]node{}, folders: map[string]*folder{}, files: map[string]map[string]*file{},
+		nodes:    map[uint64]node{}, folders: map[string]*folder{}, files: map[string]map[string]*file{}, locked: map[string]*lockedName{},
 	}
 	t.failed, _ = lru.New[string, failedLookup](mostFailed) // these fail only for a size of 0
 	t.lost, _ = lru.New[string, error](mostLost)
@@ -121,6 +121,7 @@ func (t *tree) forget(id, lookups uint64) {
 			delete(t.folders, n.prefix)
 		}
 	case *file:
+		t.forgetLocks(n)
 		if key := n.name(); t.files[prefixOf(key)][key] == n {
 			t.setName(key, nil)
 		}
@@ -182,9 +183,6 @@ func (t *tree) lookup(ctx context.Context, key string) (node, error) {
 
 func (t *tree) lookupFile(ctx context.Context, key string) (_ *file, err error) {
 	arrived := time.Now()
-	if f := t.named(key); f != nil {
-		f.awaitRelease()
-	}
 	l, unlock := t.names.take(key)
 	defer unlock()
 	if outage, known := t.failed.Get(key); known && time.Since(outage.at) < failedFor {
@@ -243,20 +241,19 @@ func (t *tree) foundFile(key string, v remote.Version) *file {
 // access is what a descriptor is opened for.
 type access struct{ write, truncate bool }
 
-// open makes the caller a user of a file that has just been looked up. If it succeeds, release must follow. It returns
-// the epoch of a writer, and otherwise 0.
+// open makes the caller a user of a file that has just been looked up. If it succeeds, release must follow.
 //
 // If the key has been replaced since then, it fails with ESTALE, and the kernel looks the name up once more. A key that
 // is replaced all the time could lose that race again. So for a while its lookups open the version that they find.
-func (t *tree) open(ctx context.Context, f *file, a access) (epoch uint64, err error) {
-	if lost, known := t.lost.Peek(f.name()); known && t.lost.Remove(f.name()) {
-		return 0, fmt.Errorf("%w: bytes that were written to a mapping of the file have been lost: %v", syscall.EIO, lost)
+func (t *tree) open(ctx context.Context, f *file, a access) (err error) {
+	if err := t.reportLoss(f.name()); err != nil {
+		return err
 	}
 	if err := f.use(); err != nil {
-		return 0, err
+		return err
 	}
 	if a.write {
-		epoch = f.addWriter()
+		f.addWriter()
 	}
 	if a.truncate {
 		err = f.edit(ctx, edit{size: new(int64(0)), byOpen: true})
@@ -269,19 +266,14 @@ func (t *tree) open(ctx context.Context, f *file, a access) (epoch uint64, err e
 	if err != nil {
 		t.release(ctx, f, a.write)
 	}
-	return epoch, err
+	return err
 }
 
-// release ends a descriptor. No program waits for that, so the file's next open reports a failure.
 func (t *tree) release(ctx context.Context, f *file, isWriter bool) {
-	defer f.leave()
-	if !isWriter {
-		return
+	if isWriter {
+		f.removeWriter(ctx)
 	}
-	if err := f.removeWriter(ctx); err != nil {
-		t.logger.Warn("a call failed", "call", "munmap", "key", f.name(), "error", err)
-		t.lost.Add(f.name(), err)
-	}
+	f.leave()
 }
 
 // checkMayWrite tells a program that the mount's key lacks the right before it does its work, and not at its close.
@@ -356,6 +348,9 @@ func (t *tree) unlink(ctx context.Context, in *folder, key string) error {
 // detach takes a name from its file, if it has one. It needs the name's lock.
 func (t *tree) detach(key string) {
 	t.lost.Remove(key)
+	t.mu.Lock()
+	delete(t.locked, key)
+	t.mu.Unlock()
 	if f := t.named(key); f != nil {
 		t.name(key, nil)
 		f.mu.Lock()
@@ -385,6 +380,12 @@ func (t *tree) rename(ctx context.Context, in *folder, from, to string, replace 
 	defer f.leave()
 	f.changing.Lock()
 	defer f.changing.Unlock()
+	if err := t.reportLoss(from); err != nil { // or the file could replace a sound one
+		return err
+	}
+	if f.isDiscarded() { // its last writer has left since the lookup
+		return errReplaced
+	}
 	if err := f.publishLocked(ctx); err != nil {
 		return err
 	}
@@ -402,6 +403,7 @@ func (t *tree) rename(ctx context.Context, in *folder, from, to string, replace 
 	defer t.mu.Unlock()
 	t.setName(from, nil)
 	t.setName(to, f)
+	t.moveLocks(from, to)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.key = to

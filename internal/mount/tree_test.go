@@ -113,3 +113,16 @@ func TestAServerThatNeitherEncodesKeysNorGivesETags(t *testing.T) {
 		t.Error("the file is not found:", err)
 	}
 }
+
+// Such a gateway would take a new file, and refuse every change of it at the close.
+func TestNothingIsOpenedForWritingThroughAnOlderGateway(t *testing.T) {
+	tree := treeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(protocol.KeepHeader) != "" {
+			w.WriteHeader(http.StatusNotImplemented)
+			fmt.Fprint(w, "<Error><Code>NotImplemented</Code></Error>")
+		}
+	})
+	if _, err := tree.create(t.Context(), "out", 0o644); !errors.Is(err, syscall.EOPNOTSUPP) {
+		t.Error(err)
+	}
+}

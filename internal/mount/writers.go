@@ -8,71 +8,53 @@ package mount
 
 import (
 	"context"
-	"time"
+	"fmt"
+	"syscall"
 )
 
-// releaseTime is how long a RELEASE may take to follow its close. It nearly always takes microseconds.
-const releaseTime = time.Second
-
-// addWriter is for a user of the file, and returns its epoch. removeWriter must follow.
-func (f *file) addWriter() uint64 {
+// addWriter is for a user of the file. removeWriter must follow.
+func (f *file) addWriter() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.writers++
-	return f.epoch
 }
 
-// close publishes the file for a writer's close.
+// close publishes the file for a writer's close. That may be the last one, so a draft that fails is disowned at once.
 func (f *file) close(ctx context.Context) error {
-	err := f.publish(ctx)
-	if err != nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.released, f.noteReleased = context.WithTimeout(ctx, releaseTime)
-	}
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	err := f.publishLocked(ctx)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.disowned = err != nil
 	return err
 }
 
-// awaitRelease keeps a lookup that follows a failed close from finding the changes that are about to be taken back.
-func (f *file) awaitRelease() {
-	f.mu.Lock()
-	var released context.Context
-	if f.session != nil {
-		released = f.released
-	}
-	f.mu.Unlock()
-	if released != nil {
-		<-released.Done()
-	}
-}
-
 // removeWriter has the last writer publish what was written after its close, through a mapping. What a close has failed
-// to publish is not tried again behind the back of a program that has been told so. It is taken back.
-func (f *file) removeWriter(ctx context.Context) (err error) {
+// to publish is not tried again behind the back of a program that has been told so.
+func (f *file) removeWriter(ctx context.Context) {
 	f.changing.Lock()
 	defer f.changing.Unlock()
 	f.mu.Lock()
 	isLast := f.writers == 1
 	f.mu.Unlock()
 	if isLast && f.untried {
-		err = f.publishLocked(ctx)
+		if err := f.publishLocked(ctx); err != nil {
+			f.tree.logger.Warn("a call failed", "call", "munmap", "key", f.name(), "error", err)
+			f.tree.lost.Add(f.name(), err)
+		}
 	}
-
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.writers--; f.writers > 0 {
-		return err
-	}
-	switch {
-	case !f.changed() || f.unlinked:
-	case (!f.published.Exists() || f.isStale()) && max(f.draft.Size(), f.published.Size) > 0: // there is nothing to go back to
+	if f.writers--; f.writers == 0 && f.changed() && !f.unlinked {
 		f.discarded = true
-	default:
-		f.forgetChanges()
-		f.revert()
 	}
-	if f.released != nil {
-		f.noteReleased()
+}
+
+// reportLoss fails once after bytes of a key's mapping have been lost, since no program waits for a RELEASE.
+func (t *tree) reportLoss(key string) error {
+	if lost, known := t.lost.Peek(key); known && t.lost.Remove(key) {
+		return fmt.Errorf("%w: bytes that were written to a mapping of the file have been lost: %v", syscall.EIO, lost)
 	}
-	return err
+	return nil
 }

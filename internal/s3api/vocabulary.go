@@ -127,7 +127,7 @@ func newVocabulary() vocabulary {
 			"PutObject":                       namesIn(echoed, bucketKey),
 			"CopyObject":                      namesIn(echoed, bucketKey, "x-amz-object-annotation-directive"), // no object has annotations
 			"CreateMultipartUpload":           namesIn(echoed, bucketKey),
-			"UploadPart":                      namesIn(echoed, attributes),
+			"UploadPart":                      namesIn(echoed, attributes, "x-amz-mayfly-keep"), // by which a mount tells an older gateway
 			"UploadPartCopy":                  namesIn(echoed, attributes),
 			"CompleteMultipartUpload":         namesIn(echoed, attributes),
 			"AbortMultipartUpload":            namesIn(echoed, attributes),

@@ -11,6 +11,8 @@ Metadata can now fill up, so the mount leaves out its own entries while there is
 
 **A design that lost.** The mount first read the ACL and the tags itself. A link masks the accounts in an ACL and takes no grants from clients, so that could not work there. A key that may not read an ACL would also have dropped it in silence.
 
+**A slip.** The first pattern for digests matched anywhere in a name, and so dropped `metagenome`, which has `etag` in it. It now matches whole names.
+
 **Cost.** Replacing a linked file waits for one more trip, in which the gateway reads the object's headers and its ACL side by side. [The contest's page](../mount-contest.md#what-the-mounts-fixes-cost) has the times. A tag that is set on a linked file during its upload in parts is still lost, since a link's ids do not cover tags.
 
 **Tests.** `keepsProperties` and `fullMetadata` in `test/mount`, and `inherit_test.go` in `internal/s3api`.

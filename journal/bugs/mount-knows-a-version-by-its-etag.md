@@ -7,10 +7,10 @@
 **Cause.** The mount's conditions named an ETag, and a lookup let an open file go on from any version with that ETag. A linked rename was a copy and a delete, each of which named an ETag.
 
 **Fix.** Every condition names [the version's id](versions-had-no-id.md), and a gateway does a linked rename under the locks of both keys. That rename names its target's version too, so that a repeat cannot overwrite a later write.
-A lookup that finds equal bytes under another id keeps the inode, for the sake of its pages and locks, but begins a new epoch. A write through a descriptor of an earlier epoch can no longer be published.
+An open file never goes on to another's version, which gets an inode of its own. [Keeping the inode was tried, and lost](mount-keeps-a-failed-change.md).
 
-**A design that lost.** A new inode for each id is simpler. But `9>lockfile` on a second machine would then give this machine's `flock` to a second program.
+**Two slips of the first fix**, which a tester found. After a rename whose answer was lost, an open file that no mount had written was taken for another's. It is now known by its ETag and date. In a link that remains for a file in parts, whose new ETag cannot be foreseen. And older gateways took a new file but refused every later close, so the mount's question about its rights now has a header that they refuse.
 
 **Cost.** A close that follows another machine's `chmod` or `touch` gets ESTALE. A linked rename sends one more HEAD, for its target.
 
-**Tests.** `equalBytes` in `test/mount`, and [the contest](../mount-contest.md).
+**Tests.** `equalBytes`, `oldDescriptor` and `renameOfAnOpenFile` in `test/mount`, and [the contest](../mount-contest.md).

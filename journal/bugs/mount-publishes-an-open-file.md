@@ -6,7 +6,7 @@
 
 **Cause.** The kernel sends a descriptor's RELEASE only when its read-ahead and its mappings are gone. The mount published at each writer's RELEASE, for the sake of bytes that are written through a mapping after the close. All descriptors share one draft, so it published another's.
 
-**Fix.** A file counts its writers, and only the last one's RELEASE publishes (`writers.go`). While another is open, its close is still to come. The truncation of an open that never returned is not published at all. If that last publishing fails, no call is left to say so, and the file's next open fails once with EIO.
+**Fix.** A file counts its writers, and only the last one's RELEASE publishes (`writers.go`). While another is open, its close is still to come. The truncation of an open that never returned is not published at all. If that last publishing fails, no call is left to say so, and the file's next open or rename fails once with EIO.
 
 **Cost.** Bytes of a mapping wait for the close of any other descriptor that could write.
 

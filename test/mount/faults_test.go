@@ -38,7 +38,8 @@ type spy struct {
 	// passesForDirect has a mount believe that nothing lies between it and the agent. muted loses interim answers.
 	passesForDirect, muted atomic.Bool
 	// afterChange is called once, before the answer to a change that has taken effect is passed on.
-	afterChange atomic.Pointer[func() (lose bool)]
+	afterChange   atomic.Pointer[func() (lose bool)]
+	beforeListing atomic.Pointer[func()] // is called before each listing is passed on
 	// The next request that would take effect gets this answer, after it has been passed on if it is to be.
 	next atomic.Pointer[mishap]
 }
@@ -103,6 +104,9 @@ func (p *place) startSpy() *spy {
 			if call := s.beforeRange.Swap(nil); call != nil {
 				(*call)()
 			}
+		}
+		if call := s.beforeListing.Load(); call != nil && r.URL.Query().Has("list-type") {
+			(*call)()
 		}
 		if s.forgets.Load() && r.Header.Get(protocol.HeldHeader) != "" {
 			w.WriteHeader(http.StatusGone)

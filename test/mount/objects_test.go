@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,7 +33,7 @@ func (p *place) properties(name string) (lasting, ofBytes string) {
 	p.must(err)
 	tags, err := client.GetObjectTagging(p.Context(), &s3.GetObjectTaggingInput{Bucket: &p.bucket, Key: &key})
 	p.must(err)
-	lasting = fmt.Sprint(head.StorageClass, " ", head.ServerSideEncryption, " ", head.Metadata["sample"])
+	lasting = fmt.Sprint(head.StorageClass, " ", head.ServerSideEncryption, " ", head.Metadata["metagenome"], head.Metadata["input-md5"])
 	for _, header := range []*string{head.ContentType, head.CacheControl, head.ExpiresString, head.WebsiteRedirectLocation, head.SSEKMSKeyId} {
 		lasting += " " + aws.ToString(header)
 	}
@@ -73,7 +74,7 @@ func keepsProperties(p *place) {
 		input := &s3.PutObjectInput{
 			Bucket: &p.bucket, Key: new(p.prefix + name), Body: bytes.NewReader(randomBytes(10_000)), ContentType: new("text/x-vcf"), ContentEncoding: new("br"),
 			CacheControl: new("no-cache"), Expires: new(time.Unix(3e9, 0)), WebsiteRedirectLocation: new("/elsewhere"), Tagging: new("study=a%20b"),
-			StorageClass: types.StorageClassStandardIa, Metadata: map[string]string{"sample": "7", "md5chksum": "old"},
+			StorageClass: types.StorageClassStandardIa, Metadata: map[string]string{"metagenome": "7", "input-md5": "theirs", "md5chksum": "old"},
 		}
 		if p.bucket != "linked" {
 			input.GrantRead = new("id=alt")
@@ -154,6 +155,47 @@ func foldersOutlastEntries(p *place) {
 	p.must(os.RemoveAll(b.path("work")))
 	p.fails(here.Chmod(0o750), syscall.ENOENT)
 	p.stored("work/", nil)
+}
+
+func startTogether(p *place) {
+	env, dir := p.mount(p.cluster.Agents[0]).process.Env, p.TempDir()
+	const mounts = 6
+	p.Cleanup(func() {
+		for isMounted(dir) && syscall.Unmount(dir, syscall.MNT_DETACH) == nil { // only if the test has failed
+		}
+	})
+	s, listing := p.startSpy(), atomic.Int32{}
+	s.beforeListing.Store(new(func() { // each lists the bucket as it starts
+		listing.Add(1)
+		for deadline := time.Now().Add(patience); listing.Load() < mounts && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+	}))
+	ended := make(chan error, mounts)
+	for range mounts {
+		cmd := exec.Command(filepath.Join(labtest.Bin(p), "mayfly"), "mount", "s3://"+p.bucket, dir, "--endpoint", s.url)
+		cmd.Env = env
+		p.must(cmd.Start())
+		done := make(chan struct{})
+		go func() {
+			ended <- cmd.Wait()
+			close(done)
+		}()
+		p.Cleanup(func() {
+			_ = cmd.Process.Signal(syscall.SIGTERM) // it may have ended
+			<-done
+		})
+	}
+	for range mounts - 1 {
+		select {
+		case <-ended:
+		case <-time.After(patience):
+			p.Fatal("several mounts are running on one folder")
+		}
+	}
+	if !isMounted(dir) {
+		p.Error("none is running")
+	}
 }
 
 func successor(p *place) {

@@ -67,6 +67,18 @@ func lostMapping(p *place) {
 		return nil
 	})
 	p.reads(m.path("f"), []byte("old"))
+
+	mapped = p.mapAndClose(m.path("f"))
+	mapped[0] = 'c'
+	tried := make(chan struct{})
+	s.next.Store(&mishap{status: 403, code: "QuotaExceeded", meanwhile: func() { close(tried) }})
+	p.must(unix.Munmap(mapped))
+	select {
+	case <-tried:
+	case <-time.After(patience):
+	}
+	p.fails(syscall.Rename(m.path("f"), m.path("g")), syscall.EIO)
+	p.stored("g", nil)
 }
 
 func refusedEdits(p *place) {
@@ -148,23 +160,72 @@ func locksOutlastFailures(p *place) {
 	}
 }
 
-// Another machine makes the same lock file, or truncates it, while a program of this one holds its lock.
+// Another machine changes a file, or makes the same one, while a program of this one holds its locks.
 func locksOutlastOthersUse(p *place) {
 	a, b := p.twoMounts()
-	for name, published := range map[string]bool{"new": false, "truncated": true} {
+	whole := unix.Flock_t{Type: unix.F_WRLCK}
+	for name, c := range map[string]struct {
+		published bool
+		change    func(path string) error
+	}{
+		"new":       {false, func(path string) error { return os.WriteFile(path, nil, 0o644) }},
+		"rewritten": {true, func(path string) error { return os.WriteFile(path, []byte("theirs"), 0o644) }},
+		"touched":   {true, func(path string) error { return os.Chmod(path, 0o600) }},
+	} {
 		holder := p.open(a.path(name), os.O_WRONLY|os.O_CREATE)
-		if published {
+		if c.published {
 			p.must(holder.Sync())
+			p.write(holder, []byte("pid"))
 		}
-		p.must(unix.Flock(int(holder.Fd()), unix.LOCK_EX))
-		p.must(os.WriteFile(b.path(name), nil, 0o644))
-		waiter := p.open(a.path(name), os.O_RDONLY)
-		p.fails(unix.Flock(int(waiter.Fd()), unix.LOCK_EX|unix.LOCK_NB), syscall.EWOULDBLOCK)
+		p.must(errors.Join(unix.Flock(int(holder.Fd()), unix.LOCK_EX), unix.FcntlFlock(holder.Fd(), unix.F_OFD_SETLK, &whole)))
+		p.must(c.change(b.path(name)))
+		theirs, err := os.ReadFile(b.path(name))
+		p.must(err)
 
-		p.write(holder, []byte("x"))
+		later := p.open(a.path(name), os.O_WRONLY|os.O_APPEND)
+		p.fails(unix.Flock(int(later.Fd()), unix.LOCK_EX|unix.LOCK_NB), syscall.EWOULDBLOCK)
+		p.fails(unix.FcntlFlock(later.Fd(), unix.F_OFD_SETLK, &whole), syscall.EAGAIN)
+		p.write(later, []byte("later"))
+		p.must(later.Sync())
 		p.fails(holder.Close(), syscall.ESTALE)
-		p.stored(name, []byte{})
+		p.must(errors.Join(unix.Flock(int(later.Fd()), unix.LOCK_EX), unix.FcntlFlock(later.Fd(), unix.F_OFD_SETLKW, &whole)))
+		p.stored(name, append(theirs, "later"...))
 	}
+}
+
+func oldDescriptor(p *place) {
+	a, b := p.twoMounts()
+	p.must(os.WriteFile(a.path("f"), nil, 0o644))
+	f := p.open(a.path("f"), os.O_RDONLY)
+	p.must(errors.Join(os.Remove(b.path("f")), os.WriteFile(b.path("f"), nil, 0o600)))
+	p.stat(a.path("f"))
+	p.fails(f.Chmod(0o666), syscall.ESTALE)
+	if mode := p.stat(b.path("f")).Mode(); mode != 0o600 {
+		p.Errorf("the later file has the mode %v", mode)
+	}
+}
+
+// A second program has looked the name up, and so has the draft's size, when the first one's close fails.
+func appendMeetsFailedClose(p *place) {
+	s := p.startSpy()
+	m := p.mount(s.url)
+	p.must(p.put("log", []byte("the old lines")))
+	first := p.open(m.path("log"), os.O_WRONLY)
+	p.must(first.Truncate(3))
+	found := p.open(m.path("log"), unix.O_PATH)
+	s.next.Store(&mishap{status: 403, code: "QuotaExceeded"})
+	p.fails(first.Close(), syscall.EDQUOT)
+	time.Sleep(releaseTime)
+	want := []byte("the old lines")
+	if second, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", found.Fd()), os.O_WRONLY|os.O_APPEND, 0); !errors.Is(err, syscall.ESTALE) {
+		p.must(err)
+		p.write(second, []byte("+"))
+		p.must(second.Close())
+		if want = append(want, '+'); p.stat(m.path("log")).Size() == 4 { // the RELEASE was late, so it has joined the draft
+			want = []byte("the+")
+		}
+	}
+	p.stored("log", want)
 }
 
 // A HEAD passes although the object's KMS key has been disabled, and a GET does not.

@@ -87,6 +87,18 @@ func abortedAfterALostRequest(p *place) {
 	p.stored("f", data)
 }
 
+func renameOfAnOpenFile(p *place) {
+	s := p.startSpy()
+	m := p.mount(s.url)
+	p.must(p.put("log", []byte("1")))
+	f := p.open(m.path("log"), os.O_WRONLY|os.O_APPEND)
+	s.next.Store(&mishap{passedOn: true, breaks: true})
+	p.must(os.Rename(m.path("log"), m.path("rotated")))
+	p.write(f, []byte("2"))
+	p.must(f.Close())
+	p.stored("rotated", []byte("12"))
+}
+
 func failedSyncAndDelete(p *place) {
 	s := p.startSpy()
 	m := p.mount(s.url)

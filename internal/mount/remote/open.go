@@ -96,6 +96,9 @@ func (b *Bucket) askHeld(ctx context.Context, id string, from, to int64) (io.Rea
 // Read is ahead.Reader.Read. After each failure but the first, which may be that of one range alone, it gives up if
 // superseded reports that the caller has another Open of these bytes.
 func (o *Open) Read(ctx context.Context, p []byte, offset int64, superseded func() bool) (ahead.Bytes, error) {
+	if offset+int64(len(p)) > o.Size { // it is the version of a truncation that seemed to fail
+		return ahead.Bytes{}, syscall.ESTALE
+	}
 	if o.ranges == nil {
 		return ahead.Bytes{Data: o.whole[offset:][:len(p)]}, nil
 	}

@@ -15,8 +15,9 @@ import (
 // mostMetadata is how many bytes S3 allows for the names and values of an object's metadata.
 const mostMetadata = 2048
 
-// digestName matches the names under which programs keep a digest of an object's bytes in its metadata.
-var digestName = regexp.MustCompile(`md5|sha-?[0-9]|crc|checksum|hash|digest|etag|^s3cmd-attrs$`)
+// digestName matches the names under which programs keep a digest of an object's own bytes in its metadata. A name with
+// any other word, such as "input-md5", is probably about something else.
+var digestName = regexp.MustCompile(`^(s3cmd-attrs|((content|file|object)[-_]?)?((md5|sha-?[0-9]+|crc[0-9]*(c|nvme)?|etag|hash|digest|checksum)[-_]?)+(sum|chksum|hex|base64)?)$`)
 
 // properties are those that a write must send again. A gateway keeps the others. They are never changed in place.
 type properties struct {

@@ -48,8 +48,9 @@ func (w Write) Made(v Version) bool {
 	return v.isLike(Version{ETag: *w.etag, Attributes: w.Attributes, WriteID: w.ID})
 }
 
+// isLike goes by the date alone for an object that no mount has written, which a rename keeps.
 func (v Version) isLike(made Version) bool {
-	return made.WriteID != "" && v.WriteID == made.WriteID && v.ETag == made.ETag && v.Mode == made.Mode && v.Modified.Equal(made.Modified)
+	return v.WriteID == made.WriteID && v.ETag == made.ETag && v.Mode == made.Mode && v.Modified.Equal(made.Modified)
 }
 
 func (w Write) conditions() (ifMatch, ifNoneMatch *string) {
@@ -109,12 +110,17 @@ func (b *Bucket) identify(ctx context.Context, key string, v Version) Version {
 	return v
 }
 
-// CheckMayWrite fails if the store says that the mount's key may not write under a key. It asks by sending a part to an
-// upload that does not exist, which changes nothing. Any other failure is left for the real write to meet.
+// CheckMayWrite fails if the store says that the mount's key may not write under a key, or if the gateways are too old to
+// keep an object's properties. It asks by sending a part to an upload that does not exist, which changes nothing. Any
+// other failure is left for the real write to meet.
 func (b *Bucket) CheckMayWrite(ctx context.Context, key string) error {
-	_, err := b.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: &b.name, Key: &key, UploadId: new("may-the-mount-write"), PartNumber: new(int32(1))})
-	if errno, _ := judge(err); errno == syscall.EACCES {
+	input := &s3.UploadPartInput{Bucket: &b.name, Key: &key, UploadId: new("may-the-mount-write"), PartNumber: new(int32(1))}
+	_, err := b.client.UploadPart(ctx, input, sending(http.Header{protocol.KeepHeader: {"true"}}))
+	switch errno, _ := judge(err); errno {
+	case syscall.EACCES:
 		return fmt.Errorf("%w: %w", errno, err)
+	case syscall.EOPNOTSUPP:
+		return fmt.Errorf("%w: are the gateways older than this mount? %w", errno, err)
 	}
 	return nil
 }

@@ -169,7 +169,7 @@ func (f *File) Cut(offset int64) error {
 	return nil
 }
 
-// Close frees the file's room. It may be called on nil. Later reads of written bytes fail with os.ErrClosed.
+// Close frees the file's room. It may be called on nil.
 func (f *File) Close() {
 	if f != nil {
 		f.disk.Close()
