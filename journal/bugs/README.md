@@ -704,3 +704,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A new key whose bytes were lost was a plain 404, although a late member had its claim](late-members-claim-is-ignored.md)
 - [DeleteBucket was silent for a minute behind 250,000 open uploads](delete-bucket-waits-for-its-uploads.md)
 - [versitygw 1.12 with `--sidecar` is not refused](later-sidecar-is-not-refused.md)
+- [A gateway whose large segments hang, while small ones are stored, stays ready](gateway-whose-large-segments-hang-stays.md)

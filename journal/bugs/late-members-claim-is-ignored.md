@@ -10,6 +10,6 @@ If so, it commits the placeholder of a key in doubt, under a fence, so that it u
 **Still possible.** The key is absent until that member is back. It stays absent if a checkpoint has replaced those entries by then, or if the member restarts again in the moment before its commit.
 A 403 for every missing key would not be sound, since nearly all of them are writes that nobody was told of.
 
-**Cost.** After a crash amid new keys, exports of those keys' prefixes exit with 1 for up to a week, unless they have `--accept-presumed`.
+**Cost.** While any key is named as missing, a member that starts with claims in its note reads the log since the checkpoint once more. After a crash amid new keys, exports of those keys' prefixes exit with 1 for up to a week, unless they have `--accept-presumed`.
 
 **Tests.** `TestAClaimThatComesAfterTheRebuildPutsItsKeyInDoubt` and `TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild`.

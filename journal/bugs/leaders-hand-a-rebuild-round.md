@@ -20,3 +20,6 @@ Batches were also sized by their whole time, so a bucket that was merely far awa
 **Cost.** A leader that loses the bucket in the middle of a large batch hands over after up to 5 s, and not after one.
 
 **Tests.** `TestALeaderWhoseTrialWaitsBehindItsRebuildStays` and `TestAReplayOpensFewConnectionsAtAProxyThatAcceptsThemSlowly`.
+
+**The simulation's margin.** `TestSeeds` demands two answered writes for each of unknown fate, and every call is a chance of a fault. Its 10,000 seeds gave 2.004 before these changes, and failed at 1.993 with them, with no violation.
+Trials for small overdue entries were needless, and are gone. And a member's rebuild looked its checkpoint up three times, where once is enough. That gave 2.011.

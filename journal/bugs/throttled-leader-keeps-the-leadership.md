@@ -18,6 +18,6 @@ Three rematches of whole trials were not enough either: at one rejection in ten,
 
 **Cost.** A handover after a 403 takes six more trips to the bucket. At the rate limit, a leader that stores nothing for 0.6 s makes trials, as it does at a slow bucket.
 
-**Still possible.** A gateway whose large segments hang, while small ones are stored, stays ready. It cannot tell that from a bucket that has fallen behind.
+**Still possible.** [A gateway whose large segments hang](gateway-whose-large-segments-hang-stays.md), while small ones are stored, stays ready. It cannot tell that from a bucket that has fallen behind.
 
 **Tests.** `TestALeaderThatAloneIsThrottledHandsOver`, `TestALeaderThatAloneCannotStoreLargeEntriesHandsOver`, `TestALeaderStaysWhileTheBucketRefusesAShareOfEverybodysRequests`, `TestAMemberWhoseWritesAreAllThrottledSaysSo` and `TestAGatewayWhoseSegmentsAloneAreAllThrottledHasLostTheBucket`.

@@ -3,6 +3,7 @@ package bucketwatch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/object"
@@ -358,4 +360,33 @@ func TestAGatewayWhoseSegmentsAloneAreAllThrottledHasLostTheBucket(t *testing.T)
 			t.Errorf("segments are stored again, and still %+v", r.Loss())
 		}
 	}
+}
+
+// losingLargeBodies never answers a large PUT.
+type losingLargeBodies struct{ backing.Bucket }
+
+func (b losingLargeBodies) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	if len(body[0]) > 100_000 {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return b.Bucket.Put(ctx, key, required, body...)
+}
+
+func TestAGatewayWhoseLargeSegmentsAloneHangHasLostTheBucket(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		r, watched := newWatch(&moodyBucket{}, true), backing.WithWatching(losingLargeBodies{backingtest.New()})
+		r.Bucket = watched
+		r.Evidence = watched.Evidence
+		for range 10 {
+			go watched.Put(t.Context(), "00/segment", backing.AnyEncryption, make([]byte, 900_000))
+			time.Sleep(Interval)
+			r.Check(t.Context())
+		}
+		if r.Loss() == nil {
+			failure = errors.New("after ten checks the gateway is still ready")
+		}
+	})
+	knownissue.Expect(t, "bugs/gateway-whose-large-segments-hang-stays.md", failure)
 }
