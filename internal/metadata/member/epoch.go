@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -44,6 +45,8 @@ import (
 const (
 	watchEvery    = 2 * time.Second
 	challengeWait = 3 * time.Second
+	// An old member may be busy, so it is asked so often before its silence counts.
+	asksOfAnOldMember = 3
 )
 
 // errSecondCatalog ends the process.
@@ -145,7 +148,11 @@ func (m *Member) checkOldMembers(ctx context.Context, last EpochRecord) error {
 			continue
 		}
 		asking.Go(func() error {
-			if s, err := m.statusAt(ctx, address); err != nil || !s.Led || !s.Store.Is(store) || s.Setup == m.cfg.setup() {
+			s, err := m.statusAt(ctx, address)
+			for asked := 1; os.IsTimeout(err) && asked < asksOfAnOldMember; asked++ {
+				s, err = m.statusAt(ctx, address)
+			}
+			if err != nil || !s.Led || !s.Store.Is(store) || s.Setup == m.cfg.setup() {
 				return nil
 			}
 			return fmt.Errorf("%w: the old catalog of %v is alive, since its member at %s has a leader: stop all its members first", errSecondCatalog, store, address)
@@ -195,7 +202,11 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	}
 	store := cfg.Store
 	store.ID = record.Store
-	return identity.Bind(ctx, etcd, store)
+	if err := identity.Bind(ctx, etcd, store); err != nil {
+		return err
+	}
+	l.member.store.Store(&store) // learnStore may yet have to find a new store's id, and may lose the bucket first
+	return nil
 }
 
 // standInForLocks holds back the changes of linked keys if an earlier catalog has served, whose locks are lost.
