@@ -169,7 +169,7 @@ func (c agentCall) checkGrant(t ticket.Ticket) error {
 	if t.Grant == nil {
 		return nil
 	}
-	granted := catalog.Granted{Bucket: t.Origin.Bucket, Key: t.Origin.Key, Blobs: t.Blobs, Version: t.Grant.Version, Entry: t.Grant.Entry}
+	granted := catalog.Granted{Bucket: t.Origin.Bucket, Key: t.Origin.Key, Blobs: t.Blobs, Version: t.Grant.Version, First: t.Grant.First, Entry: t.Grant.Entry}
 	now, err := c.store.Grants(c.ctx, granted, acl.WaysToRead(t.Origin.User))
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func (c *ownSource) grantFor(reading *store.Reading) *ticket.Grant {
 		return nil
 	}
 	named := acl.Decode(reading.Version.ACL, reading.Bucket.Owner).Allows(c.caller.User.Name, acl.Read, false)
-	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named, Version: stripe.NameOf(reading.Version.Blobs)}
+	return &ticket.Grant{First: reading.Entry, Entry: reading.Entry, ByGroup: !named, Version: stripe.NameOf(reading.Version.Blobs)}
 }
 
 func (c *ownSource) find() (_ object.Bucket, err error) {

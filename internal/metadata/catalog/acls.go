@@ -5,11 +5,12 @@ package catalog
 // A guest's download outlives its key, but must end with its grant. Once the key has been deleted or replaced, no ACL
 // is left to say which of the two happened. So the catalog keeps the entry at which each key and content may
 // last have lost a reader, and who could still read then, in a table like those of origin.go. No op's outcome depends on
-// that table. It holds three kinds of names:
+// that table. It holds four kinds of names:
 //
 //   - a note, for a key and content. A change of ACL also has one for its bucket and content, since a rename may have taken
 //     the version away from the key that a ticket names;
-//   - right behind it, a mark for the ACL that the change left, unless that was private;
+//   - one for a key and content that a rename has taken away while it was shared. Without it, the bucket's note is of a copy;
+//   - right behind a note, a mark for the ACL that the change left, unless that was private;
 //   - in any slot, one for each reader of the ACL with a given mark, and the blobs that it let that reader have. An edit in
 //     place keeps its content, and a grant of what is left must not give what was removed.
 //
@@ -30,6 +31,17 @@ import (
 // aclPlace is that of a note. subject is the catalog's key of a version or of a bucket.
 func aclPlace(subject string, content stripe.ContentID) place {
 	return placeOf(aclKeys, 0, string(content[:])+subject)
+}
+
+func renamedPlace(versionKey string, content stripe.ContentID) place {
+	return placeOf(aclKeys, 0, "renamed"+string(content[:])+versionKey)
+}
+
+// noteRename is for a version that leaves its key, but whose ACL can still be changed.
+func (s *state) noteRename(bucket, from string, v *object.Version) {
+	if v.ACL != "" && len(v.Blobs) > 0 {
+		s.raiseRank(renamedPlace(versionKey(bucket, from), v.Content), s.head.Number+1)
+	}
 }
 
 // regrant names two records of versions: the one whose ACL is set, and the one whose content it then has.
@@ -104,10 +116,10 @@ func readerPlaces(note place, mark [8]byte, bytes stripe.ContentID, readers []ob
 
 // Granted is some bytes that an ACL has let somebody read.
 type Granted struct {
-	Bucket, Key string
-	Blobs       []stripe.Blob    // those that are being read
-	Version     stripe.ContentID // the stripe.NameOf all the version's blobs
-	Entry       uint64           // at which the ACL was last seen to admit the reader
+	Bucket, Key  string
+	Blobs        []stripe.Blob    // those that are being read
+	Version      stripe.ContentID // the stripe.NameOf all the version's blobs
+	First, Entry uint64           // at which the ACL was first and last seen to admit the reader
 }
 
 // Grants is what the catalog knows of the readers that some bytes have, or had.
@@ -123,7 +135,8 @@ type Grants struct {
 func (c *Catalog) Grants(ctx context.Context, granted Granted, asked []object.Grant) (Grants, error) {
 	key, content := versionKey(granted.Bucket, granted.Key), granted.Blobs[0].Content
 	notes := []place{aclPlace(key, content), aclPlace(bucketKey(granted.Bucket), content)}
-	snapshot, records, err := c.read(ctx, key, notes[0].slot, notes[1].slot)
+	renamed := renamedPlace(key, content)
+	snapshot, records, err := c.read(ctx, key, notes[0].slot, notes[1].slot, renamed.slot)
 	if err != nil {
 		return Grants{}, err
 	}
@@ -137,6 +150,9 @@ func (c *Catalog) Grants(ctx context.Context, granted Granted, asked []object.Gr
 	}
 	if granted.Entry > g.Entry { // a restored log may be shorter
 		return g, nil
+	}
+	if slot, err := parseSlot(renamed.slot, records[3]); err == nil && renamed.latestPossibleIn(slot) <= granted.First {
+		notes = notes[:1]
 	}
 	g.Unchanged = true
 	for i, note := range notes {

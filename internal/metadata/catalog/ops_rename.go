@@ -99,5 +99,6 @@ func (o Rename) move(s *state) error {
 	moved.Completed = o.Time // it keeps its date, as on S3, but is new to this key
 	s.replaceByCopy(o.Bucket.Name, o.To, old, &moved)
 	s.replace(o.Bucket.Name, o.From, source, nil)
+	s.noteRename(o.Bucket.Name, o.From, source)
 	return nil
 }

@@ -51,6 +51,7 @@ type Ticket struct {
 // Grant says when an object's ACL was last seen to let a ticket's user read.
 type Grant struct {
 	Entry   uint64 // of the log
+	First   uint64 // the Entry of the GET
 	ByGroup bool   // the ACL did not name that user
 	// Version is the stripe.NameOf all the blobs of the version that the ACL was of.
 	Version stripe.ContentID
