@@ -15,11 +15,11 @@ import (
 	"mayfly/internal/object"
 )
 
-// Moved is the version that a change deletes once it has been made.
-type Moved struct{ Key, ID string }
+// Named is one version of a key.
+type Named struct{ Key, ID string }
 
 // Deletion is the request that deletes that version and no other.
-func (m Moved) Deletion() Request {
+func (m Named) Deletion() Request {
 	return Request{Method: http.MethodDelete, Key: m.Key, Header: http.Header{"If-Match": {m.ID}}}
 }
 

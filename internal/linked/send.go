@@ -69,8 +69,8 @@ type Request struct {
 	LikelyAbsent bool
 	// TellsID has the answer to a change that makes a version carry its id, in protocol.VersionHeader.
 	TellsID bool
-	// Moves, if set, makes a PUT the first half of a rename. See move.go.
-	Moves *Moved
+	// Moves, if set, makes a PUT the first half of a rename of that version. See move.go.
+	Moves *Named
 
 	expires bool // its signature is good for signatureLife only
 	// ofVersion marks a read of a version that has been looked up. Any other may stand for a lookup, and must fail as soon.

@@ -36,7 +36,7 @@ func (c *call) checkInheritance(held object.Version, hasTags, hasGrants bool) er
 	return nil
 }
 
-// inherit leaves the encryption alone, since an own bucket has only that of the backing bucket.
+// inherit asks for an encryption again if the writer of the old bytes did, which also keeps short ones out of the log.
 func (c *ownHandler) inherit(a object.Attributes) (object.Attributes, error) {
 	if !c.inherits() || c.tookEffectEarlier() {
 		return a, nil
@@ -48,7 +48,11 @@ func (c *ownHandler) inherit(a object.Attributes) (object.Attributes, error) {
 	a.Tags = held.Tags
 	a.ACL = held.ACL
 	a.StorageClass = held.StorageClass
-	return a, c.checkInheritance(held, len(held.Tags) > 0, held.ACL != "")
+	if err := c.checkInheritance(held, len(held.Tags) > 0, held.ACL != ""); err != nil {
+		return a, err
+	}
+	encryption, err := c.encryption.Renew(c.ctx, held.Encryption())
+	return a.WithEncryption(encryption), err
 }
 
 func (c *linkedHandler) inherit() error {
@@ -70,11 +74,10 @@ func (c *linkedHandler) inherit() error {
 		return err
 	}
 	if hasTags {
-		tags, err := tagsOfVersion(c.ctx, c.link, c.key, held)
-		if err != nil {
+		if c.inheritedTags, err = tagsOfVersion(c.ctx, c.link, c.key, held); err != nil {
 			return err
 		}
-		setTags(c.passed.Header, tags)
+		setTags(c.passed.Header, c.inheritedTags)
 	}
 	maps.Copy(c.passed.Header, held.Placement())
 	maps.Copy(c.passed.Header, grants)

@@ -3,6 +3,7 @@ package s3api_test
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mayfly/internal/protocol"
@@ -43,4 +44,45 @@ func TestNewBytesKeepALinkedObjectsKMSKey(t *testing.T) {
 	keep := protocol.KeepHeader + ": " + c.idAt("/refs/a")
 	c.do("PUT /refs/a", "more", keep).is("400 Seen")
 	c.do("POST /refs/a?uploads", "", keep).is("400 Seen")
+}
+
+func TestNewBytesUndoNoTaggingOfALinkedObject(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	tag := func(value string) {
+		c.do("PUT /refs/k?tagging", "<Tagging><TagSet><Tag><Key>expire</Key><Value>"+value+"</Value></Tag></TagSet></Tagging>").is("200")
+	}
+	id := c.do("PUT /refs/k", "old", "X-Amz-Tagging: expire=yes", askID).id()
+	keep, match := protocol.KeepHeader+": "+id, "If-Match: "+id
+
+	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "", keep).all("UploadId")
+	c.do("PUT "+upload+"&partNumber=1", "new").is("200")
+	tag("no")
+	c.do("POST "+upload, onePart(etagOf("new")), match).is("412 PreconditionFailed")
+
+	var tagsRead, tagged atomic.Bool
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && r.URL.Query().Has("tagging") {
+			tagsRead.Store(true)
+		} else if tagsRead.Load() && !tagged.Swap(true) {
+			tag("never")
+		}
+		return false
+	})
+	c.do("PUT /refs/k", "new", keep, match).is("412 PreconditionFailed")
+	c.do("PUT /refs/k", "new", keep, match).is("200")
+	c.do("GET /refs/k?tagging", "").says("Value: never")
+}
+
+func TestNewBytesOfAnEncryptedOwnObjectStayOutOfTheLog(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t, bucketApplies("AES256", ""))
+	c.do("PUT /bkt/k", "secret", sse+"AES256").is("200")
+	rewrite := func(c client) answer {
+		return c.do("PUT /bkt/k", "secret, and more", protocol.KeepHeader+": "+c.idAt("/bkt/k"))
+	}
+	rewrite(c).is("200").has(sse + "AES256")
+	rewrite(s.gateway(bucketApplies("aws:kms", keyARN))).is("200").has(sse + "aws:kms")
+	rewrite(s.gateway(bucketApplies("", ""))).is("501 NotImplemented")
+	s.expectWrites(3)
 }

@@ -66,7 +66,7 @@ func (c *linkedHandler) renameRequest() (linked.Request, error) {
 	case order.From == order.To:
 		return linked.Request{}, apierr.InvalidRequest("A rename in a linked bucket needs two keys.")
 	}
-	request := linked.Request{Method: http.MethodPut, Key: c.key, Header: http.Header{}, Moves: &linked.Moved{Key: order.From, ID: id}, TellsID: c.asksForID()}
+	request := linked.Request{Method: http.MethodPut, Key: c.key, Header: http.Header{}, Moves: &linked.Named{Key: order.From, ID: id}, TellsID: c.asksForID()}
 	for _, name := range []string{"If-Match", "If-None-Match"} {
 		if list := joined(c.r.Header, name); list != "" {
 			request.Header.Set(name, list)
@@ -77,7 +77,7 @@ func (c *linkedHandler) renameRequest() (linked.Request, error) {
 
 // move returns the headers of the bucket's answer to the copy.
 func (c *linkedHandler) move(request linked.Request) (http.Header, error) {
-	found, tags, err := c.findMoved(*request.Moves)
+	found, tags, err := c.findNamed(*request.Moves)
 	if err != nil {
 		return nil, err
 	}
@@ -105,18 +105,7 @@ func (c *linkedHandler) move(request linked.Request) (http.Header, error) {
 		}
 	}
 	defer body.Close()
-	client := c.client()
-	check := client.Check
-	client.Check = func() error {
-		_, now, err := c.findMoved(*request.Moves)
-		if err != nil {
-			return err
-		}
-		if !maps.Equal(now, tags) {
-			return object.ErrChanged
-		}
-		return check()
-	}
+	client := c.whileTagged(c.client(), *request.Moves, tags, object.ErrChanged)
 	answer, err := c.sendBytes(request, payload.Promise{Size: v.Size, Algorithm: algorithmOf(v)}, body, client)
 	if err != nil {
 		return nil, err
@@ -124,15 +113,31 @@ func (c *linkedHandler) move(request linked.Request) (http.Header, error) {
 	return answer.Header, answer.Body.Close()
 }
 
-// findMoved fails unless the source's key holds the version that the rename names.
-func (c *linkedHandler) findMoved(moved linked.Moved) (found *linked.Object, tags map[string]string, err error) {
-	found, err = c.link.LookAfresh(c.ctx, moved.Key)
+// whileTagged has a change that carries a version's tags over look at them again under the lock, since no id covers them.
+func (c *linkedHandler) whileTagged(client linked.Client, named linked.Named, tags map[string]string, otherwise error) linked.Client {
+	check := client.Check
+	client.Check = func() error {
+		_, now, err := c.findNamed(named)
+		if err != nil {
+			return err
+		}
+		if !maps.Equal(now, tags) {
+			return otherwise
+		}
+		return check()
+	}
+	return client
+}
+
+// findNamed fails unless its key holds that version.
+func (c *linkedHandler) findNamed(named linked.Named) (found *linked.Object, tags map[string]string, err error) {
+	found, err = c.link.LookAfresh(c.ctx, named.Key)
 	switch {
 	case err != nil:
-	case found.Version.ID() != moved.ID:
+	case found.Version.ID() != named.ID:
 		err = object.ErrPreconditionFailed
 	case found.Header.Get(linked.TagCount) != "":
-		tags, err = tagsOfVersion(c.ctx, c.link, moved.Key, found)
+		tags, err = tagsOfVersion(c.ctx, c.link, named.Key, found)
 	}
 	return found, tags, err
 }
@@ -151,7 +156,7 @@ func (c *linkedHandler) metadataOfMoved(source *linked.Object) map[string]string
 // finishEarlierMove is for a rename whose condition has failed. If that is because an earlier attempt has made the copy, it
 // deletes the source, unless that has been done or the source has been written since. It tells nothing of the target, since a later
 // writer may have carried the token over to other bytes.
-func (c *linkedHandler) finishEarlierMove(moved linked.Moved, refusal error) error {
+func (c *linkedHandler) finishEarlierMove(moved linked.Named, refusal error) error {
 	target, err := c.link.LookAfresh(c.ctx, c.key)
 	if errors.Is(err, object.ErrNoSuchKey) || err == nil && target.Header.Get(renameTokenHeader) != c.header(renameTokenHeader) {
 		return refusal

@@ -32,11 +32,11 @@ func (c *linkedHandler) keyState() (linked.KeyState, error) {
 
 // createUpload notes what the key holds, in case the upload turns out to copy it.
 func (c *linkedHandler) createUpload() error {
-	if err := c.inherit(); err != nil {
-		return err
-	}
 	held, err := c.keyState()
 	if _, refused := errors.AsType[linked.Refusal](err); err != nil && !refused { // if so, it cannot be copied either
+		return err
+	}
+	if err := c.inherit(); err != nil { // this comes second, so that the Complete notices a tagging between the two
 		return err
 	}
 	answer, err := c.passDocument()
@@ -70,12 +70,9 @@ func (c *linkedHandler) completeUpload() error {
 	}
 	request := c.passed
 	request.LikelyAbsent = noted.Began.ETag == ""
-	client := c.client()
-	if noted.HasCopies() {
-		client, err = c.guardCopies(client, noted, parts)
-		if err != nil {
-			return err
-		}
+	client, err := c.guardKey(c.client(), noted, parts)
+	if err != nil {
+		return err
 	}
 	stop := c.keepAlive(time.Now())
 	answer, err := c.sendComplete(request, parts, client, noted)
@@ -116,16 +113,23 @@ func (c *linkedHandler) sendComplete(request linked.Request, parts []byte, clien
 	}
 }
 
-// guardCopies judges the copied parts that a Complete chooses. If one is of the upload's own key, the Complete must
-// not undo a change since the upload began. That is checked under the key's lock, and If-Match stops direct writers.
-func (c *linkedHandler) guardCopies(client linked.Client, noted uploadnotes.Noted, parts []byte) (linked.Client, error) {
-	chosen, err := parseChosenParts(parts)
-	if err != nil {
-		return client, err
+// guardKey judges the copied parts that a Complete chooses. If one is of the upload's own key, or the Complete names a
+// version's id, the upload may carry that version's tags over, and must not undo a change since it began. That is checked
+// under the key's lock, and If-Match stops direct writers.
+func (c *linkedHandler) guardKey(client linked.Client, noted uploadnotes.Noted, parts []byte) (linked.Client, error) {
+	ontoItself := false
+	if noted.HasCopies() {
+		chosen, err := parseChosenParts(parts)
+		if err == nil {
+			ontoItself, err = noted.Check(chosen)
+		}
+		if err != nil {
+			return client, err
+		}
 	}
-	ontoItself, err := noted.Check(chosen)
-	if err != nil || !ontoItself {
-		return client, err
+	namesID := object.IsID(unquoted(joined(c.r.Header, "If-Match")))
+	if !ontoItself && (!namesID || noted.Began.ETag == "") {
+		return client, nil
 	}
 	check := client.Check
 	client.Check = func() error {
@@ -134,7 +138,7 @@ func (c *linkedHandler) guardCopies(client linked.Client, noted uploadnotes.Note
 		}
 		return check()
 	}
-	if object.IsID(unquoted(joined(c.r.Header, "If-Match"))) { // the link sends that version's ETag
+	if namesID { // the link sends that version's ETag
 		return client, nil
 	}
 	c.passed.Header.Set("If-Match", quoted(noted.Began.ETag))

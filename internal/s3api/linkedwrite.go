@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/uploadnotes"
@@ -29,7 +30,11 @@ func (c *linkedHandler) putOrCopyObject() error {
 	if err := c.inherit(); err != nil {
 		return err
 	}
-	return c.relayChange(c.passBody(c.client()))
+	client := c.client()
+	if c.inherits() {
+		client = c.whileTagged(client, linked.Named{Key: c.key, ID: c.header(protocol.KeepHeader)}, c.inheritedTags, object.ErrPreconditionFailed)
+	}
+	return c.relayChange(c.passBody(client))
 }
 
 func (c *linkedHandler) putOrCopyPart() error {

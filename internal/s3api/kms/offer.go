@@ -7,6 +7,7 @@ package kms
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -57,6 +58,16 @@ func (o *Offer) Settle(ctx context.Context, asked object.Encryption) (object.Enc
 		return asked, errInvalidEncryption(asked, "The only encryption on offer is that of the backing bucket: "+has)
 	}
 	return applied, nil
+}
+
+// Renew is Settle for new bytes of an object whose writer asked for an encryption. If the bucket has changed to another
+// since, they get that one.
+func (o *Offer) Renew(ctx context.Context, earlier object.Encryption) (object.Encryption, error) {
+	applied, err := o.Settle(ctx, earlier)
+	if seen := o.seen.Load(); err != nil && !errors.Is(err, object.ErrUnavailable) && seen != nil && seen.Algorithm != "" {
+		return seen.Encryption, nil // which Settle has just asked for
+	}
+	return applied, err
 }
 
 func (o *Offer) askBucket(ctx context.Context) (object.Encryption, error) {
