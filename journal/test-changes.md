@@ -2563,3 +2563,8 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | test | change | checked |
 | --- | --- | --- |
 | `locksOutlastOthersUse` in `test/mount` | It demands the same refusal and the same ESTALE. It now also has a holder that has written, other bytes, `fcntl` locks, and a later descriptor whose append must be stored | not yet |
+## The id in the repeat of a linked rename
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestARepeatedLinkedRenameFinishesItsWorkAndUndoesNothing` | It demanded the target's id from a repeat, which cannot know that the target is still its own copy. It now demands that no id is told | a tester of the mount, who wrote none of it: as exact as before |

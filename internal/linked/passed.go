@@ -7,8 +7,10 @@ package linked
 // its GET, which is as much as a spare would give it.
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,18 +55,18 @@ func (p *passedBody) take() {
 	kept := disk.NewBuffer()
 	kept.JobSize = length
 	block := make([]byte, spool.BlockSize)
-	for deadline := time.Now().Add(takeTime); p.left > 0 && p.err == nil && time.Now().Before(deadline); {
+	var refused []byte // by the disk
+	for deadline := time.Now().Add(takeTime); p.left > 0 && p.err == nil && len(refused) == 0 && time.Now().Before(deadline); {
 		var n int
 		n, p.err = p.get.Read(block)
 		p.left -= int64(n)
-		if _, err := kept.Write(block[:n]); err != nil {
-			kept.Close() // it can no longer be read, so the caller must find the rest elsewhere
-			p.err = err
-		}
+		written, _ := kept.Write(block[:n]) // after a failure, the download goes on from its GET
+		refused = block[written:n]
 	}
 	size := length - p.left
 	p.set.taken.Release(p.left)
-	p.taken = append(p.taken, takenStream{Buffer: kept, release: sync.OnceFunc(func() { p.set.taken.Release(size) })})
+	inMemory := io.NopCloser(bytes.NewReader(slices.Concat(kept.Split(), refused)))
+	p.taken = append(p.taken, takenStream{Buffer: kept, release: sync.OnceFunc(func() { p.set.taken.Release(size) })}, inMemory)
 }
 
 func (p *passedBody) Read(into []byte) (int, error) {

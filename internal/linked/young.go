@@ -7,7 +7,7 @@ package linked
 // has passed, by the bucket's own clock, no range counts as part of that version. A read takes its bytes from one GET,
 // and nothing keeps them. Only S3 is spared that under an immutable prefix, since it shows an object whole or not at all.
 //
-// An upload in parts is dated by its start, so for two of one second no wait is long enough. See docs/limits.md#linked-buckets.
+// An upload in parts is dated by its start, so for two of one second no wait is long enough. See journal/bugs/linked-uploads-of-one-second-pass-for-one.md.
 //
 // Another server's files may be dated by another clock, an NFS server's for one, which may be behind. But
 // whatever a clock says, a file's second has passed once this gateway has known of its date for that long.

@@ -351,3 +351,18 @@ func TestALinkedTicketEndsOnceTheBucketCannotAnswerForItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkedTicketOutlastsAnEmptySuccessorUnderItsKey(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set(object.EncryptionHeader, "aws:kms")
+		w.Header().Set(object.EncryptionKeyHeader, "same")
+		return false
+	})
+	withLinks := func(config *s3api.Config) { config.Linked = c.links }
+	c.direct.do("PUT /refs/k", strings.Repeat("x", 100_000)).is("200")
+	text := c.site.gateway(withLinks, servesAgents).do("GET /refs/k", "", protocol.HolderHeader+": ada").is("200").header.Get(protocol.TicketHeader)
+	c.direct.do("PUT /refs/k", "").is("200")
+	c.site.gateway(withLinks, servesAgents, minutesLater(t)).do("POST "+protocol.RenewPath, text).is("200")
+}

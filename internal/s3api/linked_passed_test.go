@@ -2,15 +2,20 @@ package s3api_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
+	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
@@ -117,5 +122,64 @@ func TestSlowReadersLeaveWritersAndListersTheirPlaces(t *testing.T) {
 		}
 		c.do("PUT /refs/other", "x").is("200")
 		c.do("GET /refs", "").is("200")
+	})
+}
+
+func TestSlowReadersOfAYoungObjectLeaveWritersTheirPlaces(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		const places = 4
+		rig := newLinkRig(t)
+		c := rig.site.gateway(func(c *s3api.Config) { c.Linked, c.MemoryLimit = rig.links, places<<20 })
+		rig.direct.do("PUT /refs/k", strings.Repeat("0123456789", 1_100_000)).is("200")
+		rig.fresh.Store(true)
+		for range places {
+			c.open("GET /refs/k")
+		}
+		if got := c.do("PUT /refs/other", "x"); got.status != http.StatusOK {
+			failure = fmt.Errorf("beside %d slow readers, a PUT got %d", places, got.status)
+		}
+	})
+	knownissue.Expect(t, "bugs/slow-readers-take-all-places-of-links.md", failure)
+}
+
+// The bucket tells the same of both uploads, as it does if they began in one second and their parts collide in MD5.
+func TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		uploads := []string{strings.Repeat("a", 100_000), strings.Repeat("b", 100_000)}
+		var gets atomic.Int64
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("ETag", `"0123456789abcdef0123456789abcdef-1"`)
+			var body io.ReadSeeker = strings.NewReader(uploads[1])
+			if r.Method == http.MethodGet && gets.Add(1) == 1 { // its connection breaks half way
+				w.Header().Set("Content-Length", "100000")
+				body = io.NewSectionReader(strings.NewReader(uploads[0][:50_000]), 0, 100_000)
+			}
+			w.Header().Set("Content-Type", "text/plain")
+			http.ServeContent(w, r, "", time.Unix(9e8, 0), body)
+			return true
+		})
+		got, err := io.ReadAll(c.open("GET /refs/k").Body)
+		if err == nil && len(got) == len(uploads[0]) && !slices.Contains(uploads, string(got)) {
+			failure = errors.New("the download has bytes of both")
+		}
+	})
+	knownissue.Expect(t, "bugs/linked-uploads-of-one-second-pass-for-one.md", failure)
+}
+
+func TestAPausedReadGoesOnFromItsGETIfTheScratchDiskFills(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t, func(c *linked.Config) { c.Spool.Limit = 1_000_000 })
+		body := strings.Repeat("0123456789", 1_000_000)
+		c.direct.do("PUT /refs/k", body).is("200")
+		paused := c.open("GET /refs/k")
+		c.direct.do("PUT /refs/k", "new").is("200")
+		time.Sleep(5 * time.Second)
+		read(t, "the paused GET", paused).holds(body)
 	})
 }

@@ -31,10 +31,12 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A linked bucket refused three writes for the way in which the gateway sent them](linked-bucket-refuses-what-the-gateway-sends.md)
 - [An overwrite broke a linked download in five ways, and a short outage a warm one](linked-download-is-secured-in-many-ways.md)
 - [A linked object under a customer's key could be neither deleted nor replaced](linked-object-under-a-customers-key-stays.md)
+- [In a link, two uploads of one second whose parts collide in MD5 pass for one version](linked-uploads-of-one-second-pass-for-one.md)
 - [A lost early part was reported once, to whoever asked](lost-early-parts-are-reported-once.md)
 - [A guest's ticket outlived its revocation after a rename, and an edit in place revived one](guest-ticket-outlives-a-rename.md)
 - [Lists of ETags in a DeleteObjects took a gateway past its memory limit](lists-of-etags-in-a-batch-fill-memory.md)
 - [After a restore, the date of a lost version passed for the restored one](lost-versions-date-passes-after-a-restore.md)
+- [A mount's write undid a tagging in a link, and put an encrypted file's bytes into the log](new-bytes-lose-tags-or-encryption.md)
 - [Writes were acknowledged beyond an entry that only a copy of the bucket had](only-the-gateway-searched-for-gaps.md)
 - [A mount's open files shut every task out of its agent](open-files-shut-an-agent.md)
 - [Objects under the bucket's default KMS key were kept on agents' disks](default-kms-key-on-agents-disks.md)

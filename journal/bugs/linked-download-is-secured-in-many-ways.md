@@ -14,7 +14,9 @@
 
 **Designs that lost.** A spare GET for a download from the agent's disk would add a trip to the bucket to each hit. To take every first read in whole before it begins would delay its first byte by the whole body, and fetch in vain for clients that hang up. An agent could turn to its spare after any error too, but a revoked ticket is one.
 
-**What is left.** A download with over 32 MiB to go breaks if its object is replaced and its client then pauses for 20 s, as it does on the bucket itself. One from the agent's disk breaks if its object is replaced, and that disk fails or the object is evicted.
+The first form of the fourth fix dropped what it had taken when the scratch disk filled, and so ended a sound GET. A tester found that by reading. It now keeps those bytes (`spool.Buffer.Split`).
+
+**What is left.** A download that has been taken onto the scratch disk breaks if that disk then loses it, and its object has been replaced or is young. A download with over 32 MiB to go breaks if its object is replaced and its client then pauses for 20 s, as it does on the bucket itself. One from the agent's disk breaks if its object is replaced, and that disk fails or the object is evicted.
 
 **Cost.** A slow client's pinned bytes keep other files off the disk. A client that stays for 2 s and then hangs up can cost the bucket up to 32 MiB that nobody reads.
 

@@ -10,6 +10,8 @@
 
 At first only a read that was passed on put that id into its ticket. The tester's script showed it, and the test now has both ways.
 
+It also took an empty successor for none, since that has no range to probe. A tester found that by reading, and such an object is now asked for whole (`TestALinkedTicketOutlastsAnEmptySuccessorUnderItsKey`).
+
 **Cost.** A download of a linked object under KMS, or an open file, breaks off if it has lasted for a minute and its object is then deleted or put under another key. A ticket grows by the key's id.
 
 **Test.** `TestALinkedTicketEndsOnceTheBucketCannotAnswerForItsKey` in `internal/s3api` fails without the fix.

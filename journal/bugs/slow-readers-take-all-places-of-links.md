@@ -1,6 +1,6 @@
 # Slow readers shut everybody out of linked buckets
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for objects under 2 s old. **Found by:** a tester.
 
 **How it showed.** 600 clients read a warm file slowly by `bytes=0-`, at a gateway of 512 MiB. Some were refused, and so were a PUT and a listing beside them.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Reads that the data path could serve get half of the places. Any more take the data path (`passToSaveATrip`).
 
-**Cost.** Those wait for one more trip. Reads of objects under 2 s old must still be passed on, and can still take every place.
+**Cost.** Those wait for one more trip. Reads of objects under 2 s old must still be passed on, and can still take every place: `TestSlowReadersOfAYoungObjectLeaveWritersTheirPlaces` is expected to fail.
 
 **Test.** `TestSlowReadersLeaveWritersAndListersTheirPlaces` in `internal/s3api`.

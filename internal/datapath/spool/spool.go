@@ -91,7 +91,7 @@ func (d *Disk) create() (*os.File, error) {
 }
 
 // Buffer is a sequence of bytes that is first written and then read, once. One that
-// fits in a block never touches the disk. After an error it can only be closed.
+// fits in a block never touches the disk. After an error it can only be split or closed.
 // It is not safe for concurrent use.
 type Buffer struct {
 	// JobSize is the size of the body that the buffer is receiving. When many buffers wait to
@@ -223,6 +223,15 @@ func (b *Buffer) Seal() error {
 	err := b.store()
 	b.block = nil // the first read may be a long time coming
 	return err
+}
+
+// Split ends the writing without using the disk, and so works even after a Write has failed. The buffer can then be read for
+// the bytes that were stored. Split returns the rest of those that were written.
+func (b *Buffer) Split() (unstored []byte) {
+	unstored, b.block = b.block, nil
+	b.length -= int64(len(unstored))
+	b.reading = true
+	return unstored
 }
 
 // Read implements io.Reader.

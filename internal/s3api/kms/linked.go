@@ -3,7 +3,7 @@ package kms
 import (
 	"context"
 	"errors"
-	"slices"
+	"net/http"
 	"time"
 
 	"mayfly/internal/linked"
@@ -45,11 +45,14 @@ const noObject = "no object"
 func (g *Guard) checkLinked(ctx context.Context, link *linked.Bucket, key string, content stripe.ContentID, age time.Duration, judge func(keyID string) error) error {
 	return g.checkerOf(link.Bucket).Check(ctx, content, age, func(ctx context.Context) error {
 		answer, err := link.Ask(ctx, linked.ProbeOf(key))
+		if refusal, _ := errors.AsType[linked.Refusal](err); refusal.Code == "InvalidRange" { // an empty object has no range, but has a key
+			answer, err = link.Ask(ctx, linked.Request{Method: http.MethodGet, Key: key})
+		}
 		if err == nil {
 			return errors.Join(answer.Body.Close(), judge(answer.Header.Get(object.EncryptionKeyHeader)))
 		}
 		refusal, _ := errors.AsType[linked.Refusal](err)
-		if slices.Contains([]string{"NoSuchKey", "NoSuchBucket", "InvalidRange"}, refusal.Code) { // an empty object has no range
+		if refusal.Code == "NoSuchKey" || refusal.Code == "NoSuchBucket" {
 			return errors.Join(err, judge(noObject))
 		}
 		// The link keeps a denial's text to itself, so that may be for the key as well as for the object.
