@@ -16,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/mount/remote"
 	"mayfly/internal/protocol"
 )
@@ -125,4 +126,56 @@ func TestNothingIsOpenedForWritingThroughAnOlderGateway(t *testing.T) {
 	if _, err := tree.create(t.Context(), "out", 0o644); !errors.Is(err, syscall.EOPNOTSUPP) {
 		t.Error(err)
 	}
+}
+
+// The gateway dies after it has been let through, and before it has sent anything.
+func TestALinkedCreationOutlastsItsGateway(t *testing.T) {
+	var died atomic.Bool
+	tree := treeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodHead:
+			w.WriteHeader(http.StatusNotFound)
+		case !died.Swap(true):
+			w.Header().Set(protocol.TriesHeader, protocol.UnnamedTry)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			w.Header().Set("ETag", `"1"`)
+		}
+	})
+	var failure error
+	synctest.Test(t, func(t *testing.T) { _, failure = tree.symlink(t.Context(), "new", "target") })
+	if failure != nil && !errors.Is(failure, syscall.EIO) {
+		t.Fatal(failure)
+	}
+	knownissue.Expect(t, "bugs/linked-creation-is-not-repeated.md", failure)
+}
+
+func TestALinkedRenameWithoutAnIdKeepsItsVersion(t *testing.T) {
+	var renamed atomic.Pointer[http.Header]
+	tree := treeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		switch copied := renamed.Load(); {
+		case r.Method == http.MethodHead && copied != nil:
+			for _, name := range []string{"mode", "mtime", protocol.WriteName} {
+				w.Header().Set("X-Amz-Meta-"+name, copied.Get("X-Amz-Meta-"+name))
+			}
+			w.Header().Set("ETag", `"whole"`)
+			w.Header().Set(protocol.VersionHeader, "mayfly-2")
+		case r.Header.Get("X-Amz-Meta-"+protocol.WriteName) == "":
+			w.WriteHeader(http.StatusNotImplemented)
+			fmt.Fprint(w, "<Error><Code>NotImplemented</Code></Error>")
+		default:
+			renamed.Store(new(r.Header.Clone()))
+			fmt.Fprint(w, "<RenameObjectResult/>")
+		}
+	})
+	inParts := remote.Version{ID: "mayfly-1", ETag: `"parts-2"`, Attributes: remote.Attributes{Mode: syscall.S_IFREG | 0o644, Modified: time.Unix(1, 0)}}
+	moved, err := tree.bucket.Rename(t.Context(), "log", "rotated", inParts, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if moved.ID != "mayfly-2" {
+		failure = errors.New("the mount takes its own copy for another's")
+	}
+	knownissue.Expect(t, "bugs/linked-rename-loses-its-version.md", failure)
 }

@@ -707,3 +707,5 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [DeleteBucket was silent for a minute behind 250,000 open uploads](delete-bucket-waits-for-its-uploads.md)
 - [versitygw 1.12 with `--sidecar` is not refused](later-sidecar-is-not-refused.md)
 - [A gateway whose large segments hang, while small ones are stored, stays ready](gateway-whose-large-segments-hang-stays.md)
+- [A gateway's death can fail the close of a new file in a linked bucket](linked-creation-is-not-repeated.md)
+- [After a linked rename whose answer had no id, an open file's close gets ESTALE](linked-rename-loses-its-version.md)

@@ -15,6 +15,6 @@
 
 **Designs that lost.** A token that the mount chooses would need no interim answer, but the log's ids carry a position that a mount does not know, and a link would still need to know whether a try was ever let through. A reply from the mount would hold behind a TCP proxy too, but any HTTP proxy would then fail every write. Creating linked files by an upload would make them safe to repeat, but costs two more trips for each file, and gives a small file an ETag that is not its MD5.
 
-**Cost.** One interim answer on loopback for each change. In a link, or behind a proxy, a creation whose answer is lost can now fail with EIO where it used to succeed. The tester's case of a gateway's death under linked closes failed once so, with one EIO, on a machine whose load was 200. Its log was not kept, so that the close was a creation is a guess. Two other ways to that EIO were then found by reading, and mended: an error other than SlowDown ended the wait for a lock, and a refusal was taken for doubt although the key still had the version before.
+**Cost.** One interim answer on loopback for each change. In a link, or behind a proxy, a creation whose answer is lost can now fail with EIO where it used to succeed. [That is an open bug](linked-creation-is-not-repeated.md). Two other ways to that EIO were then found by reading, and mended: an error other than SlowDown ended the wait for a lock, and a refusal was taken for doubt although the key still had the version before.
 
 **Tests.** `lostAnswersAndLaterChanges`, `failedSyncAndDelete` and `failedSyncAndEdit` in `test/mount`, and [the contest](../mount-contest.md).
