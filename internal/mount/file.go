@@ -54,9 +54,11 @@ type session struct {
 	failure                 error // of that attempt
 	spoilt                  error // why bytes that were written to a mapping have been lost
 
-	// disowned says that a close has failed, or that the draft rests on a version that has been replaced. Unless it is
-	// published after all, the draft serves only those who have it open.
+	// disowned says that the draft rests on a version that has been replaced, and so serves only those who have it open.
 	disowned bool
+	// released ends once a close that has failed is known to have been the last, or not to have been. It may be nil.
+	released     context.Context
+	noteReleased context.CancelFunc
 	// doubts are the failed writes of the draft, any of which may have taken effect.
 	doubts []remote.Write
 

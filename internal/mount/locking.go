@@ -59,7 +59,7 @@ func (t *tree) moveLocks(from, to string) {
 }
 
 func lockOf(in *fuse.LkIn) locks.Lock {
-	l := locks.Lock{First: in.Lk.Start, Last: in.Lk.End, Flock: in.LkFlags&fuse.FUSE_LK_FLOCK != 0, Owner: in.Owner, Handle: in.Fh, PID: in.Lk.Pid}
+	l := locks.Lock{First: in.Lk.Start, Last: in.Lk.End, Flock: in.LkFlags&fuse.FUSE_LK_FLOCK != 0, Owner: in.Owner, Handle: in.Fh, Inode: in.NodeId, PID: in.Lk.Pid}
 	switch in.Lk.Typ {
 	case syscall.F_RDLCK:
 		l.Kind = locks.Shared

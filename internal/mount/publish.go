@@ -220,7 +220,7 @@ func (f *file) commit(w remote.Write, send func() (remote.Version, error)) error
 	}
 	v, err := send()
 	if err == nil {
-		f.tree.name(key, f) // it may have been disowned
+		f.tree.name(key, f) // a new file loses its name while another machine has a file there
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -183,6 +183,9 @@ func (t *tree) lookup(ctx context.Context, key string) (node, error) {
 
 func (t *tree) lookupFile(ctx context.Context, key string) (_ *file, err error) {
 	arrived := time.Now()
+	if f := t.named(key); f != nil {
+		f.awaitRelease()
+	}
 	l, unlock := t.names.take(key)
 	defer unlock()
 	if outage, known := t.failed.Get(key); known && time.Since(outage.at) < failedFor {

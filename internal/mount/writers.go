@@ -8,9 +8,14 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
+	"time"
 )
+
+// releaseTime is how long a RELEASE may take to follow its close. It nearly always takes microseconds.
+const releaseTime = time.Second
 
 // addWriter is for a user of the file. removeWriter must follow.
 func (f *file) addWriter() {
@@ -19,15 +24,28 @@ func (f *file) addWriter() {
 	f.writers++
 }
 
-// close publishes the file for a writer's close. That may be the last one, so a draft that fails is disowned at once.
+// close publishes the file for a writer's close.
 func (f *file) close(ctx context.Context) error {
-	f.changing.Lock()
-	defer f.changing.Unlock()
-	err := f.publishLocked(ctx)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.disowned = err != nil
+	err := f.publish(ctx)
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.released, f.noteReleased = context.WithTimeout(ctx, releaseTime)
+	}
 	return err
+}
+
+// awaitRelease lets a lookup learn whether a close that has failed was the last, and so has ended the draft.
+func (f *file) awaitRelease() {
+	f.mu.Lock()
+	var released context.Context
+	if f.session != nil {
+		released = f.released
+	}
+	f.mu.Unlock()
+	if released != nil {
+		<-released.Done()
+	}
 }
 
 // removeWriter has the last writer publish what was written after its close, through a mapping. What a close has failed
@@ -48,6 +66,9 @@ func (f *file) removeWriter(ctx context.Context) {
 	defer f.mu.Unlock()
 	if f.writers--; f.writers == 0 && f.changed() && !f.unlinked {
 		f.discarded = true
+	}
+	if f.writers == 0 && f.released != nil {
+		f.noteReleased()
 	}
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -57,6 +58,18 @@ func randomLocks(p *place) {
 	if refused < *steps/2 {
 		p.Errorf("only %d calls were refused", refused)
 	}
+}
+
+// SQLite takes a shared lock of another program for proof that both see the same bytes.
+func locksOfTwoVersions(p *place) {
+	a, b := p.twoMounts()
+	p.must(os.WriteFile(a.path("shm"), []byte("index"), 0o644))
+	share := func(f *os.File) error {
+		return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+	}
+	p.must(errors.Join(share(p.open(a.path("shm"), os.O_RDWR)), share(p.open(a.path("shm"), os.O_RDWR))))
+	p.must(os.Chmod(b.path("shm"), 0o660))
+	p.fails(share(p.open(a.path("shm"), os.O_RDWR)), syscall.EAGAIN)
 }
 
 func locksFollowTheirFile(p *place) {

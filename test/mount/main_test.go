@@ -68,6 +68,8 @@ func TestMount(t *testing.T) {
 		{"a failed sync does not take an edit for its own", "files", failedSyncAndEdit},
 		{"another machine's use gives no lock twice", "files", locksOutlastOthersUse},
 		{"random locks", "files", randomLocks},
+		{"locks of two versions exclude each other", "files", locksOfTwoVersions},
+		{"a duplicate's failed close keeps the draft", "files", failedCloseOfADuplicate},
 		{"locks follow their file", "files", locksFollowTheirFile},
 		{"an old descriptor changes no later file", "files", oldDescriptor},
 		{"an append that meets a failed close keeps the old bytes", "files", appendMeetsFailedClose},

@@ -193,6 +193,19 @@ func locksOutlastOthersUse(p *place) {
 	}
 }
 
+func failedCloseOfADuplicate(p *place) {
+	s := p.startSpy()
+	m := p.mount(s.url)
+	f := p.open(m.path("tmp"), os.O_WRONLY|os.O_CREATE)
+	p.write(f, []byte("header "))
+	p.must(f.Sync())
+	p.write(f, []byte("body"))
+	s.next.Store(&mishap{status: 403, code: "QuotaExceeded"})
+	p.fails(closeDuplicate(f), syscall.EDQUOT)
+	p.must(os.Rename(m.path("tmp"), m.path("out")))
+	p.stored("out", []byte("header body"))
+}
+
 func oldDescriptor(p *place) {
 	a, b := p.twoMounts()
 	p.must(os.WriteFile(a.path("f"), nil, 0o644))

@@ -33,7 +33,9 @@ type Lock struct {
 	Owner uint64
 	// Handle is the descriptor through which it was taken.
 	Handle uint64
-	PID    uint32
+	// Inode is the version of the file that the descriptor has open.
+	Inode uint64
+	PID   uint32
 
 	closed time.Time // when a duplicate of that descriptor was last closed
 }
@@ -47,7 +49,10 @@ type File struct{ held []Lock }
 
 func (f *File) conflict(l Lock) (Lock, bool) {
 	for _, other := range f.held {
-		if l.Kind != Unlock && l.Owner != other.Owner && l.overlaps(other) && (l.Kind == Exclusive || other.Kind == Exclusive) {
+		// Programs that share a file by fcntl, as SQLite's do, count on seeing the same bytes. So two versions exclude each other.
+		seesOtherBytes := !l.Flock && !other.Flock && l.Inode != other.Inode
+		excludes := l.overlaps(other) && (l.Kind == Exclusive || other.Kind == Exclusive)
+		if l.Kind != Unlock && l.Owner != other.Owner && (excludes || seesOtherBytes) {
 			return other, true
 		}
 	}
