@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// The queue is full at maxQueued records, or at maxQueuedBytes. Users within their shares may fill it to twice that.
+	// The queue is full at maxQueued places (see loadOf), or at maxQueuedBytes. Users within their shares may fill it to twice that.
 	maxQueued      = 20_000
 	maxQueuedBytes = 64 << 20
 	maxQueuedBatch = 16_000    // of maxQueued, so that batches leave room for single writes
@@ -37,7 +37,7 @@ type request struct {
 func (r *request) isWanted() bool { return r.caller.Err() == nil }
 
 func newRequest(caller context.Context, c catalog.Command, in lane, entry *uint64) request {
-	r := request{Command: c, load: load{catalog.RecordsOf(c.Op), c.Size()}, need: urgent, lane: in, queued: time.Now(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
+	r := request{Command: c, load: loadOf(c), need: urgent, lane: in, queued: time.Now(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
 	if !isUrgent(c) {
 		r.need = patient
 	}

@@ -22,6 +22,8 @@ import (
 const (
 	// leastBatch is the fewest records that count as a batch if they are sent together.
 	leastBatch = 17
+	// recordsPerPlace lets a burst of 250 commands of the most parts into the queue, which is about what the leader can log in time.
+	recordsPerPlace = 4
 	// Batches yield for yieldFor after a client's single write. They then get batchedPerEntry records of an entry, and
 	// batchedOnTheirWay of all the entries that are not applied yet.
 	yieldFor          = 2 * time.Second
@@ -47,7 +49,13 @@ func laneOf(c catalog.Command, sentWith int) lane {
 }
 
 // load is what requests cost the leader.
-type load struct{ records, size int }
+type load struct{ records, size, places int }
+
+// loadOf gives a command a place in the queue for every recordsPerPlace that it writes.
+func loadOf(c catalog.Command) load {
+	records := catalog.RecordsOf(c.Op)
+	return load{records, c.Size(), (records + recordsPerPlace - 1) / recordsPerPlace}
+}
 
 // weight is the part of an entry that they take, in which history.MaxCommands is the whole.
 func (l load) weight() int { return max(l.records, l.size*history.MaxCommands/maxBatchBytes) }
@@ -67,7 +75,9 @@ func (h *holdings) add(requests ...request) {
 func (h *holdings) remove(r *request) { h.change(r, -1) }
 
 func (h *holdings) change(r *request, sign int) {
-	changed := func(l load) load { return load{l.records + sign*r.records, l.size + sign*r.size} }
+	changed := func(l load) load {
+		return load{l.records + sign*r.records, l.size + sign*r.size, l.places + sign*r.places}
+	}
 	if h.bySigner == nil {
 		h.bySigner = map[uint64]load{}
 	}
@@ -80,12 +90,12 @@ func (h *holdings) change(r *request, sign int) {
 
 // admits reports whether the queue takes another request in a lane.
 func (h *holdings) admits(in lane) bool {
-	most := load{maxQueued, maxQueuedBytes}
+	most := load{places: maxQueued, size: maxQueuedBytes}
 	if in.batch {
-		most.records = maxQueuedBatch
+		most.places = maxQueuedBatch
 	}
 	isBelow := func(l load, times, parts int) bool {
-		return l.records*parts < most.records*times && l.size*parts < most.size*times
+		return l.places*parts < most.places*times && l.size*parts < most.size*times
 	}
 	return isBelow(h.load, 1, 1) || isBelow(h.load, 2, 1) && isBelow(h.bySigner[in.signer], 1, len(h.bySigner))
 }
@@ -155,7 +165,7 @@ func (t *turns) choose(requests []request, isReady func(*request) bool, roomForB
 			c.taken += r.weight()
 			c.lastTurn = t.count
 		}
-		entry = load{entry.records + r.records, entry.size + r.size}
+		entry = load{records: entry.records + r.records, size: entry.size + r.size}
 		if l.lane.batch {
 			roomForBatches -= r.records
 		}

@@ -139,7 +139,7 @@ func TestAHeavyCommandIsChargedForWhatItCosts(t *testing.T) {
 		op            catalog.Op
 		queued, entry int
 	}{
-		"borrowed parts": {catalog.BorrowParts{Parts: make([]object.Part, catalog.MaxBorrowed)}, 63, 1},
+		"borrowed parts": {catalog.BorrowParts{Parts: make([]object.Part, catalog.MaxBorrowed)}, 250, 1},
 		"inline bytes":   {catalog.Put{Version: object.Version{Size: 128 << 10, Inline: make([]byte, 128<<10)}}, 512, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
