@@ -709,3 +709,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway whose large segments hang, while small ones are stored, stays ready](gateway-whose-large-segments-hang-stays.md)
 - [A gateway's death can fail the close of a new file in a linked bucket](linked-creation-is-not-repeated.md)
 - [After a linked rename whose answer had no id, an open file's close gets ESTALE](linked-rename-loses-its-version.md)
+- [Lifecycle rules run on a plain copy of a store whose catalog this release has never rebuilt](copy-of-an-upgraded-store-runs-its-rules.md)
+- [One user's many expiring keys can fill the leader's queue](scoped-keys-fill-the-leaders-queue.md)
+- [A gateway whose listings alone fail keeps the upkeep](upkeep-stays-without-listings.md)
+- [A leader whose links to the other members lose large packets stops all writes](leader-that-loses-large-packets-stays.md)

@@ -390,3 +390,25 @@ func TestAGatewayWhoseLargeSegmentsAloneHangHasLostTheBucket(t *testing.T) {
 	})
 	knownissue.Expect(t, "bugs/gateway-whose-large-segments-hang-stays.md", failure)
 }
+
+func TestAGatewayWhoseListingsAloneFailHasLostTheBucket(t *testing.T) {
+	bucket := backingtest.New()
+	bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+		if c.Op == "list" {
+			return backingtest.Fail
+		}
+		return backingtest.None
+	})
+	r, watched := newWatch(&moodyBucket{}, true), backing.WithWatching(bucket)
+	r.Bucket = watched
+	r.Evidence = watched.Evidence
+	var failure error
+	for range 20 {
+		_, failure = watched.List(t.Context(), "log/", "")
+		r.Check(t.Context())
+	}
+	if r.Loss() != nil {
+		failure = nil
+	}
+	knownissue.Expect(t, "bugs/upkeep-stays-without-listings.md", failure)
+}

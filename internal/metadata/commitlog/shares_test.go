@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
@@ -183,4 +184,17 @@ func TestRequestsThatTheJudgePutsBackKeepNoOtherUserWaiting(t *testing.T) {
 	if at := slices.IndexFunc(q.takeShares(0), func(r request) bool { return r.lane.signer == 2 }); at != 0 && at != 1 {
 		t.Errorf("the other user has place %d in the entry", at)
 	}
+}
+
+func TestOneUsersManyKeysLeaveRoomForAnothersBatch(t *testing.T) {
+	const keys = 48
+	q := &queue{}
+	for key := range uint64(keys) {
+		offer(t, q, lane{signer: key, bucket: "a", batch: true}, history.MaxCommands)
+	}
+	var failure error
+	if !offer(t, q, lane{signer: keys, bucket: "b", batch: true}, 50) {
+		failure = object.ErrBusy
+	}
+	knownissue.Expect(t, "bugs/scoped-keys-fill-the-leaders-queue.md", failure)
 }

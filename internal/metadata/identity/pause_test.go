@@ -1,12 +1,14 @@
 package identity_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -53,4 +55,21 @@ func TestTheFirstOpeningOfAPlainCopyPausesTheLifecycleRules(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACopyOfAStoreThatOnlyAnEarlierReleaseHasOpenedPauses(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		bucket := backingtest.New()
+		openNext(t, bucket, "b")
+		epochs, err := identity.ReadEpochs(t.Context(), bucket)
+		must(t, err)
+		record, err := bucket.Get(t.Context(), epochs.LastKey())
+		must(t, err)
+		must(t, bucket.Put(t.Context(), epochs.LastKey()+".opened", backing.AnyEncryption, record)) // as that release wrote it
+		if openNext(t, bucket, "replica") == 0 {
+			failure = errors.New("the copy has no pause")
+		}
+	})
+	knownissue.Expect(t, "bugs/copy-of-an-upgraded-store-runs-its-rules.md", failure)
 }
