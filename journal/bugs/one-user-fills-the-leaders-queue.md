@@ -10,6 +10,6 @@ Beside the 400 clients, another user's PUTs now took 0.1 to 0.4 s.
 
 **Limits.** The leader knows a user only by who signed: an access key, or an expiring key's role, subject and policy. It knows no weights. Sending those would change the members' protocol, which a rolling upgrade shares.
 
-**Cost.** One user can have 250 requests of 256 parts in the queue, and gets SlowDown beyond that. The limit was 63 at first, until a tester showed that 200 at once had worked before. The queue can take twice the memory.
+**Cost.** One user can have 250 requests of 256 parts in the queue, and gets SlowDown beyond that. A burst of 200 took 3.9 s in one run, where 62376a93 took 1.3 s, probably because batches yield after single writes. The limit was 63 at first, until a tester showed that 200 at once had worked before. The queue can take twice the memory.
 
 **Tests.** `TestAFullQueueRefusesOnlyUsersWhoHoldTheirShare`, `TestAHeavyCommandIsChargedForWhatItCosts`, `TestEveryUserGetsATurnWhenFewCommandsFillAnEntry` and `TestRequestsThatTheJudgePutsBackKeepNoOtherUserWaiting`.
