@@ -15,6 +15,8 @@ The last was the surprise. A request on a new connection lost to its hedge on an
 
 Batches were also sized by their whole time, so a bucket that was merely far away got only 16 entries at once. They are now sized by the time beyond two of the fastest trips.
 
+A tester then read that hedges which hang would keep their 16 places for 5 s. A hedge now gives its place up after 250 ms (`TestHedgesThatHangHoldUpNoOthersInAReplay`).
+
 **A wrong guess.** Counting answered reads as evidence for the leader. The guard's check needs a new connection too, so no read is answered while the queue lasts.
 
 **Cost.** A leader that loses the bucket in the middle of a large batch hands over after up to 5 s, and not after one.

@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/member/handover"
 	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
@@ -150,6 +151,24 @@ func TestAReplayOpensFewConnectionsAtAProxyThatAcceptsThemSlowly(t *testing.T) {
 		must(t, rebuild.Recover(t.Context(), quiet, catalog.New(memkv.New()), slowToAccept(without(t, r), &dialled), 1))
 		if took := time.Since(began); dialled.Load() > 450 || took > 6*time.Second {
 			t.Errorf("the rebuild has opened %d connections in %v", dialled.Load(), took)
+		}
+	})
+}
+
+func TestHedgesThatHangHoldUpNoOthersInAReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := without(t, storeWithLog(t, 40))
+		var tries sync.Map
+		bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+			count, _ := tries.LoadOrStore(c.Key, new(atomic.Int64))
+			if c.Op == "get" && strings.HasPrefix(c.Key, "log/") && count.(*atomic.Int64).Add(1) <= 2 {
+				return backingtest.Hang
+			}
+			return backingtest.None
+		})
+		began := time.Now()
+		if rebuilt(t, bucket); time.Since(began) > history.RequestLimit {
+			t.Errorf("the rebuild took %v", time.Since(began))
 		}
 	})
 }

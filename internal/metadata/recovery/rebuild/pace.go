@@ -28,7 +28,7 @@ const (
 	// slowly once they queue for growthTime.
 	batchTime  = history.RequestLimit / 3
 	growthTime = 250 * time.Millisecond
-	// mostHedges may be under way at once, since each may need a new connection too.
+	// mostHedges may be under way at once, since each may need a new connection too. One that is late itself no longer counts.
 	mostHedges = 16
 	// quietAfter is how long a bucket must have answered nothing to show that it has no queue.
 	quietAfter = history.MaxHedgeDelay / 2
@@ -116,7 +116,9 @@ func (p *hedgeLimiter) Get(ctx context.Context, key string) ([]byte, error) {
 	if err := p.hedges.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer p.hedges.Release(1)
+	release := sync.OnceFunc(func() { p.hedges.Release(1) })
+	defer release()
+	defer time.AfterFunc(history.MaxHedgeDelay, release).Stop()
 	return p.finishGet(ctx, key)
 }
 
