@@ -713,3 +713,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [One user's many expiring keys can fill the leader's queue](scoped-keys-fill-the-leaders-queue.md)
 - [A gateway whose listings alone fail keeps the upkeep](upkeep-stays-without-listings.md)
 - [A leader whose links to the other members lose large packets stops all writes](leader-that-loses-large-packets-stays.md)
+- [What the fixes after 62376a93 left open, without a test](left-by-the-fixes.md)

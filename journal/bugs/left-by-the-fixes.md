@@ -1,0 +1,19 @@
+# What the fixes after 62376a93 left open, without a test
+
+**State:** open. These came too late for tests that are expected to fail, which they still need. [The known issues](../../docs/known-issues.md#open-and-not-yet-held-by-a-test) describe them.
+
+| bug | found by | cause |
+| --- | --- | --- |
+| An old salvage's counts stay wrong until a repair | a tester of the fix, on the real programs | Nothing recounts at an upgrade, or when a backup is opened. A count that disagrees with its holders should stop the collector. |
+| A bucket's clock that is under a minute behind shortens ages | the fix's author, by reading | The fix for slow clocks leaves so small a difference alone. |
+| A successor without early parts lists an upload short | the fix's author, by reading | It does not learn of its predecessor's losses. |
+| A linked close undoes a grant, or an identical write | the fix's author, by reading | A linked version's id has neither its grants nor anything finer than a second. |
+| An export replaces a moved object of an earlier release | a tester of the fix, on the real programs | Those origins have no hash of their key. |
+| Going back with the members first hides uploads | a tester of the fix: 29 of 30 | Old leaders promise Creates, and new gateways no longer list promised uploads. |
+| Old uploads with a NUL disorder listings | a tester of the fix | Only new ones are refused. The records' keys still do not sort by the upload's key. |
+| Slow readers by `partNumber` take a link's places | a tester of the fix, on the real programs | It is the cause that was fixed for ranges, by another way. |
+| Four seconds of 500 break a linked download | the same | A link is given 3 s of refusals. 62376a93 does it too. |
+| A delete of an SSE-C object with a size gets 503 | the same; a regression | The check beside the ETag sends a HEAD, which such an object refuses. |
+| A slow clock fails on two keys | a tester of the fix, on the real programs; a regression | An echo now excuses only the one key for which it was refused, which closed a loss. |
+| A fast gateway's write gets 501 for a true date | a tester of the fix, on the real programs; a regression | An age now begins at the later of two clocks, and dates are judged by that time too. |
+| `"to"` in a shared config file; no warning for a link's unknown user | testers of 62376a93 | `backup` and `usage` have flags of one name. Nothing compares the two files. |
