@@ -2467,7 +2467,7 @@ Each change was tried on a real record with planted requests, under the old judg
 
 | test | change | checked |
 | --- | --- | --- |
-| `newRigOn` in `internal/datapath` | It restored a stripe that had missed its instances once, and [failed if the hub still remembered the silence](bugs/paused-gateway-calls-instances-silent.md). It now goes on for up to 30 s, as a real directory does. Any error but silence or a timeout still fails at once. No test's own steps or demands changed | not yet |
+| `newRigOn` in `internal/datapath` | It restored a stripe that had missed its instances once, and [failed if the hub still remembered the silence](bugs/paused-gateway-calls-instances-silent.md). It now goes on for up to 30 s, as a real directory does. Any error but silence or a timeout still fails at once. No test's own steps or demands changed | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## A slow clock is believed only on proof
 
@@ -2475,96 +2475,157 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestASlowClockSucceedsOnNewConnectionsAtItsFourthAttempt`, `TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt`, and the tests of `clientconn.Lag` and `Refusals` | `TestNoLagPaceOrTTLMakesALateCallPassForASlowClock` sends their requests, 25 times, and demands a refusal of each. `TestASlowClockSucceedsAtTheAttemptThatEchoesItsRefusal` demands success at the second attempt, and `TestAnEchoThatIsHeldUpUndoesNoLaterCall` bounds that proof | not yet |
-| `TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` | `TestThroughAnAgentOnlyAnEchoOfARefusalProvesASlowClock` has the same two gateways and clock. It demands a refusal without the echo, and success with it at the first try | not yet |
-| `TestAClockThatIsUnderTwoSecondsBehindProvesItself`, which was expected to fail | `TestAClockThatIsAFewSecondsBehindSucceedsWithinFourAttemptsAndNoProof`. The occasional 503 is now part of a limit | not yet |
-| `TestACompleteIsNoOlderThanThePartsThatItNames` | It demanded that a Complete which is dated a minute before another write succeed, and that [undid a later call](bugs/late-complete-of-a-slow-clock.md). `TestACompleteByASlowClockUndoesNoLaterCallOfThatClock` demands a refusal, and still a success for htslib, for which the rule was made | not yet |
-| the agent's tests that lose or hold a write's answer | They knew such an answer by `Mayfly-Lag`. The rig now knows it by its request. Nothing else changed | not yet |
-| the testers' promise "a slow clock costs one 503 a connection, and its fourth attempt gets through" | It becomes: "a slow clock gets through at an attempt that echoes the refusal for the latest write of its one contested key, and otherwise once its date has passed the other write's". `TestASlowClockSucceedsOnNewConnectionsOnceItHasReachedTheOtherWrite` is unchanged, and holds the last part | not yet |
-| the testers' case `slow_clock_retries_on_new_connections`, whose four attempts are a minute behind and echo nothing | It must now be refused four times. `TestClients/slow-clocks` takes its place on real programs, directly and through agents: boto3 with a clock five minutes behind must succeed within two attempts | not yet |
+| `TestASlowClockSucceedsOnNewConnectionsAtItsFourthAttempt`, `TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt`, and the tests of `clientconn.Lag` and `Refusals` | `TestNoLagPaceOrTTLMakesALateCallPassForASlowClock` sends their requests, 25 times, and demands a refusal of each. `TestASlowClockSucceedsAtTheAttemptThatEchoesItsRefusal` demands success at the second attempt, and `TestAnEchoThatIsHeldUpUndoesNoLaterCall` bounds that proof | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` | `TestThroughAnAgentOnlyAnEchoOfARefusalProvesASlowClock` has the same two gateways and clock. It demands a refusal without the echo, and success with it at the first try | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestAClockThatIsUnderTwoSecondsBehindProvesItself`, which was expected to fail | `TestAClockThatIsAFewSecondsBehindSucceedsWithinFourAttemptsAndNoProof`. The occasional 503 is now part of a limit | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestACompleteIsNoOlderThanThePartsThatItNames` | It demanded that a Complete which is dated a minute before another write succeed, and that [undid a later call](bugs/late-complete-of-a-slow-clock.md). `TestACompleteByASlowClockUndoesNoLaterCallOfThatClock` demands a refusal, and still a success for htslib, for which the rule was made | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| the agent's tests that lose or hold a write's answer | They knew such an answer by `Mayfly-Lag`. The rig now knows it by its request. Nothing else changed | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| the testers' promise "a slow clock costs one 503 a connection, and its fourth attempt gets through" | It becomes: "a slow clock gets through at an attempt that echoes the refusal for the latest write of its one contested key, and otherwise once its date has passed the other write's". `TestASlowClockSucceedsOnNewConnectionsOnceItHasReachedTheOtherWrite` is unchanged, and holds the last part | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| the testers' case `slow_clock_retries_on_new_connections`, whose four attempts are a minute behind and echo nothing | It must now be refused four times. `TestClients/slow-clocks` takes its place on real programs, directly and through agents: boto3 with a clock five minutes behind must succeed within two attempts | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## A rename from `/KEY`
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestARenameMovesAllOfAnObjectAndNoBytes` | One of its five renames came from `/c` and demanded that `c` move, which [is the bug](bugs/rename-drops-a-leading-slash.md). It now comes from `c`. `TestARenameMovesNoOtherKeyThanItNames` demands the refusal | not yet |
+| `TestARenameMovesAllOfAnObjectAndNoBytes` | One of its five renames came from `/c` and demanded that `c` move, which [is the bug](bugs/rename-drops-a-leading-slash.md). It now comes from `c`. `TestARenameMovesNoOtherKeyThanItNames` demands the refusal | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+
 ## A Create that waits for its entry again
 
 [The promised Create is gone](bugs/answered-upload-is-lost.md), and with it what its tests excused or described.
 
 | test | change | checked |
 | --- | --- | --- |
-| the checker's `RuleNoBucket` and `RuleLinearizable`, and P28 of the recorder | Their exceptions for a Create are deleted, with `TestWhatANewUploadIsExcused`. They are as they were before ad4a4a73 | not yet |
-| `TestAPromisedUploadOutlivesItsNodes` | It is `TestAnAnsweredUploadOutlivesItsNodes`. The bucket refuses entries from the answer on, and the same nodes are lost at once. The upload must now be listed and recorded after every kind of loss, where two kinds were excused | not yet |
-| `TestPlantedCreateBugsAreCaught`, and the model of a promised Create | Deleted. Three of the six bugs, and the model, were of code that is gone. What still reads old promises has `TestANewLeaderLogsThePromisesOfTheLastRelease` and `TestAnUploadThatOnlyAnIdOfTheLastReleaseHasIsOpen` | not yet |
-| the two tests of an outage's first second in `internal/store` | They are `TestACreateIsRefusedFromAnOutagesFirstMoment`, with the same three outages and no second of grace | not yet |
-| `TestEachWriteWaitsForSoManyTripsToTheBucket` | A Create takes as many trips as a delete, and a part again follows it without a rest | not yet |
-| four more tests of `store/create_test.go` | Deleted: the merged listing, attributes that fit an id, a part beside its Create's entry, and the hour of probes. That an idle store writes nothing is now demanded a minute after a Create. The two tests of ids use one that 62376a93 made | not yet |
+| the checker's `RuleNoBucket` and `RuleLinearizable`, and P28 of the recorder | Their exceptions for a Create are deleted, with `TestWhatANewUploadIsExcused`. They are as they were before ad4a4a73 | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestAPromisedUploadOutlivesItsNodes` | It is `TestAnAnsweredUploadOutlivesItsNodes`. The bucket refuses entries from the answer on, and the same nodes are lost at once. The upload must now be listed and recorded after every kind of loss, where two kinds were excused | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestPlantedCreateBugsAreCaught`, and the model of a promised Create | Deleted. Three of the six bugs, and the model, were of code that is gone. What still reads old promises has `TestANewLeaderLogsThePromisesOfTheLastRelease` and `TestAnUploadThatOnlyAnIdOfTheLastReleaseHasIsOpen` | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| the two tests of an outage's first second in `internal/store` | They are `TestACreateIsRefusedFromAnOutagesFirstMoment`, with the same three outages and no second of grace | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestEachWriteWaitsForSoManyTripsToTheBucket` | A Create takes as many trips as a delete, and a part again follows it without a rest | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| four more tests of `store/create_test.go` | Deleted: the merged listing, attributes that fit an id, a part beside its Create's entry, and the hour of probes. That an idle store writes nothing is now demanded a minute after a Create. The two tests of ids use one that 62376a93 made | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+
 ## Lost early parts are reported until they are stored
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestTheFirstFailureGoesToTheNextCallAndEndsTheReleases`, `TestALostPartFailsTheNextRequestAndNoLaterPartIsEarly` | They demanded that one loss be reported once, which was [the bug](bugs/lost-early-parts-are-reported-once.md). Under new names they demand a refusal until each lost part is stored, and still that no later part is early. The lost part itself may now be sent again at once | not yet |
+| `TestTheFirstFailureGoesToTheNextCallAndEndsTheReleases`, `TestALostPartFailsTheNextRequestAndNoLaterPartIsEarly` | They demanded that one loss be reported once, which was [the bug](bugs/lost-early-parts-are-reported-once.md). Under new names they demand a refusal until each lost part is stored, and still that no later part is early. The lost part itself may now be sent again at once | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## Two dates that are no longer believed
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It demanded 304 for the own date of a version that had replaced another, which [can hide a write](bugs/download-time-hides-a-write-of-its-second.md). It now demands 200 there. Its other answers are unchanged | not yet |
-| The same for its copies; `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, now `TestAReplacementIsNeverKnownToBeUnmodified`; `demandJudged` in `internal/store`; `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | Each demanded that answer of `Condition.Judge`, and now demands the other for a version that is not `First`. The last also demands that a version with a second to itself passes `If-Unmodified-Since` at its own date, so a needless doubt still fails it | not yet |
-| `demandJudged` in `internal/store` | It demanded that a rebuilt catalog believe a time before its rebuild, and failed once [that was doubted](bugs/lost-versions-date-passes-after-a-restore.md). A rebuild cannot tell that nothing was lost. It now demands that the rebuilt catalog tells its time, and the same answers as before from the record alone. `TestATimeBeforeARebuildMayBeTheDateOfAVersionThatWasLost` demands the doubt | not yet |
+| `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It demanded 304 for the own date of a version that had replaced another, which [can hide a write](bugs/download-time-hides-a-write-of-its-second.md). It now demands 200 there. Its other answers are unchanged | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| The same for its copies; `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, now `TestAReplacementIsNeverKnownToBeUnmodified`; `demandJudged` in `internal/store`; `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | Each demanded that answer of `Condition.Judge`, and now demands the other for a version that is not `First`. The last also demands that a version with a second to itself passes `If-Unmodified-Since` at its own date, so a needless doubt still fails it | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `demandJudged` in `internal/store` | It demanded that a rebuilt catalog believe a time before its rebuild, and failed once [that was doubted](bugs/lost-versions-date-passes-after-a-restore.md). A rebuild cannot tell that nothing was lost. It now demands that the rebuilt catalog tells its time, and the same answers as before from the record alone. `TestATimeBeforeARebuildMayBeTheDateOfAVersionThatWasLost` demands the doubt | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## A large ticket
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestResumedReadsHoldNoneOfTheBudgetForDocuments` | It padded a ticket with line breaks, which a sealed record may no longer have, so its first read was refused. It now seals a ticket of that size, to within 100 bytes. Its 65 reads and its limit are unchanged | not yet |
+| `TestResumedReadsHoldNoneOfTheBudgetForDocuments` | It padded a ticket with line breaks, which a sealed record may no longer have, so its first read was refused. It now seals a ticket of that size, to within 100 bytes. Its 65 reads and its limit are unchanged | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+
 ## The mount's spy loses interim answers too
 
 | test | change | checked |
 | --- | --- | --- |
-| `lostAnswers` and `closeFails` in `test/mount` | Their spy lost an answer by handing it to a recorder, which takes [the agent's new interim answer](bugs/mount-repeats-a-change.md) for the final one, and then breaks the connection. It now discards both. The faults and the demands are the same | not yet |
-| the planted bug "a mount that overwrites another's change" | It removes the same condition, which now names the version's id, and also the header that keeps properties, which names it too. For that second edit it has a test of its own, with the same trial and demand | not yet |
+| `lostAnswers` and `closeFails` in `test/mount` | Their spy lost an answer by handing it to a recorder, which takes [the agent's new interim answer](bugs/mount-repeats-a-change.md) for the final one, and then breaks the connection. It now discards both. The faults and the demands are the same | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| the planted bug "a mount that overwrites another's change" | It removes the same condition, which now names the version's id, and also the header that keeps properties, which names it too. For that second edit it has a test of its own, with the same trial and demand | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## An export's own objects, and the test of a sidecar
 
 | test | change | checked |
 | --- | --- | --- |
-| `expectHas` in `internal/export` | It demanded that other bytes under an export's metadata be replaced without an error, [which was the bug](bugs/export-replaces-anothers-object.md). It now demands a refusal, and the old answer with `Overwrite` | not yet |
-| `TestAnObjectThatNoExportHasWrittenIsReplacedOnlyOnRequest` | Its mock gave every request the object's head. It now answers 404 for the origin that an export looks for beside an object. It demands the same | not yet |
-| `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` | It stays on versitygw 1.8, while the other tests [moved to 1.12](bugs/guides-server-never-syncs.md), on which it fails. It demands the same | not yet |
+| `expectHas` in `internal/export` | It demanded that other bytes under an export's metadata be replaced without an error, [which was the bug](bugs/export-replaces-anothers-object.md). It now demands a refusal, and the old answer with `Overwrite` | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestAnObjectThatNoExportHasWrittenIsReplacedOnlyOnRequest` | Its mock gave every request the object's head. It now answers 404 for the origin that an export looks for beside an object. It demands the same | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` | It stays on versitygw 1.8, while the other tests [moved to 1.12](bugs/guides-server-never-syncs.md), on which it fails. It demands the same | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+
 ## A linked copy onto itself that loses a race
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestCopyingALinkedObjectOntoItselfUndoesNoWrite` | It demanded 412 of a copy without a condition, which [is the bug](bugs/unconditional-copy-fails-beside-a-writer.md). It now demands that the copy succeeds with the other writer's bytes, and still that the key holds those | not yet |
+| `TestCopyingALinkedObjectOntoItselfUndoesNoWrite` | It demanded 412 of a copy without a condition, which [is the bug](bugs/unconditional-copy-fails-beside-a-writer.md). It now demands that the copy succeeds with the other writer's bytes, and still that the key holds those | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## The algorithm of an upload that a gateway has begun
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestPublishingToALinkAsksItNothingInVain` | It demanded exactly one listing for three parts, and failed when the gateway that begins an upload [needed none](bugs/linked-bucket-refuses-what-the-gateway-sends.md). Its upload is now begun at the bucket, so that it demands the same of any other gateway | not yet |
+| `TestPublishingToALinkAsksItNothingInVain` | It demanded exactly one listing for three parts, and failed when the gateway that begins an upload [needed none](bugs/linked-bucket-refuses-what-the-gateway-sends.md). Its upload is now begun at the bucket, so that it demands the same of any other gateway | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+
 ## Turns in the leader's queue
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestBatchesYieldToSingleWritesButNotForEver` | Its last step demanded that a batch which has waited for 3 s take the whole entry, and so that a single write wait behind all of its backlog, which [is the bug](bugs/one-user-fills-the-leaders-queue.md). It now demands the single write and 999 of the batch | not yet |
+| `TestBatchesYieldToSingleWritesButNotForEver` | Its last step demanded that a batch which has waited for 3 s take the whole entry, and so that a single write wait behind all of its backlog, which [is the bug](bugs/one-user-fills-the-leaders-queue.md). It now demands the single write and 999 of the batch | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## The pause of a backup's rules, and the export of a missing key
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestOnlyTheFirstOpeningOfABackupPauses` | The function that it called is now a step of the rebuild. `TestOnlyTheFirstOpeningOfABackupPausesEvenIfItsManifestComesLate` has its three buckets, through a real rebuild, and adds a late manifest | not yet |
-| `TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild` | It demanded that the export after the rebuild succeed, which [is the bug](bugs/late-members-claim-is-ignored.md). It now demands the same failure as before the rebuild | not yet |
-| the testers' cases of a catalog that was replaced while it ran | One whose old members answer is now refused at the takeover, and then shows nothing more. `TestACatalogThatMissedItsReplacementExits`, and the upgrade tests that stop the old members by a signal, keep an old catalog that cannot be asked. None of them changed | not yet |
+| `TestOnlyTheFirstOpeningOfABackupPauses` | The function that it called is now a step of the rebuild. `TestOnlyTheFirstOpeningOfABackupPausesEvenIfItsManifestComesLate` has its three buckets, through a real rebuild, and adds a late manifest | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| `TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild` | It demanded that the export after the rebuild succeed, which [is the bug](bugs/late-members-claim-is-ignored.md). It now demands the same failure as before the rebuild | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+| the testers' cases of a catalog that was replaced while it ran | One whose old members answer is now refused at the takeover, and then shows nothing more. `TestACatalogThatMissedItsReplacementExits`, and the upgrade tests that stop the old members by a signal, keep an old catalog that cannot be asked. None of them changed | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
 
 ## A mount's locks go by name
 
 | test | change | checked |
 | --- | --- | --- |
-| `locksOutlastOthersUse` in `test/mount` | It demands the same refusal and the same ESTALE. It now also has a holder that has written, other bytes, `fcntl` locks, and a later descriptor whose append must be stored | not yet |
+| `locksOutlastOthersUse` in `test/mount` | It demands the same refusal and the same ESTALE. It now also has a holder that has written, other bytes, `fcntl` locks, and a later descriptor whose append must be stored | a tester who wrote none of it: [see below](#the-checks-of-the-changes-since-62376a93) |
+
 ## The id in the repeat of a linked rename
 
 | test | change | checked |
 | --- | --- | --- |
 | `TestARepeatedLinkedRenameFinishesItsWorkAndUndoesNothing` | It demanded the target's id from a repeat, which cannot know that the target is still its own copy. It now demands that no id is told | a tester of the mount, who wrote none of it: as exact as before |
+
+## The checks of the changes since 62376a93
+
+Six testers, who wrote none of these changes, each checked some of them, mostly by reading. A later row can answer an earlier one's doubt. Names such as G2 are those of the testers' list of bugs.
+Two checks stand against their change: the promise to slow clocks is weaker than it was, and [versitygw 1.12 with a sidecar](bugs/later-sidecar-is-not-refused.md) is not refused. Both are in the known issues.
+
+| section | test | verdict |
+| --- | --- | --- |
+| A rename from `/KEY` | `TestARenameMovesAllOfAnObjectAndNoBytes` | Confirmed: the old step demanded that `/c` move `c`, which is bug M4 itself; the chain of five renames and all its other demands are unchanged, and `TestARenameMovesNoOtherKeyThanItNames` adds the refusal, that nothing moved, and both ways to spell a key's own slash, so it is as strict. |
+| The mount's spy loses interim answers too | `lostAnswers` and `closeFails` in `test/mount` | Confirmed: the old recorder took the agent's 102 for the final answer, so it no longer made the fault that it meant (a change that lands, and whose answer is lost); the new writer passes the request on, discards every answer and gives the same 503 or 400, and the bodies of both tests are unchanged, so they are as strict. |
+| The mount's spy loses interim answers too | the planted bug "a mount that overwrites another's change", as of 653b4e70 | Confirmed by reading, not run: the old text `return &w.Over.ETag, nil` is gone, so it could plant nothing, and since the Keep header names the version too, both must go to plant the same bug (7b2d7ba6's form, with only the first, was too weak); `TestTheRecorderCatchesAMountThatOverwritesAnothersChange` does that with the same script, workload and rules P230 and P231. |
+| (not in the journal; dd992907) | `TestARepeatedLinkedRenameFinishesItsWorkAndUndoesNothing` | Confirmed, but the journal should name it: it demanded the target's id from a repeat that cannot know that the target is still its own copy, and now demands just as exactly that no id is told. |
+| A Create that waits for its entry again | the checker's `RuleNoBucket` and `RuleLinearizable`, P28 of the recorder, `TestWhatANewUploadIsExcused` | Confirmed, stricter: the diff only removes three exceptions, which excused what the brief's fifth promise forbids, and the deleted test tested the borders of those exceptions. |
+| same | `TestAPromisedUploadOutlivesItsNodes` | Confirmed, stricter: the old one demanded an answer before the entry, which was G7, and the new one has the same five losses, five first requests and seeds, with neither the two excuses nor the pause of 50 ms. |
+| same | `TestPlantedCreateBugsAreCaught`, and the model of a promised Create | Confirmed, but the journal's "code that is gone" is true of only three of the six bugs: I planted the other three with an overlay, and the two new tests catch "leave an earlier leader's promises" and "revive no upload", while removing either check of `IsPending` (an ended upload) passes, by my reading because the log itself refuses the repeated command. |
+| same | the two tests of an outage's first second | Confirmed, stricter: the same three outages and three Creates must now be refused from the first moment, and the idle case has no meaning without probes. |
+| same | `TestEachWriteWaitsForSoManyTripsToTheBucket` | Confirmed: no trips for a Create was the bug itself, the new count (1, or 2 off S3) is demanded as exactly, and the part has lost its rest. |
+| same | four more tests of `store/create_test.go` | Confirmed: the four described the promise itself, paging with a delimiter stays in `TestUploadsListByKeyThenAge`, the idle store must be silent after a minute and not an hour, and the tests of ids have two more cases. The merged listing still had one use, on the way back to 62376a93: see the find "going back hides uploads". |
+| The set-up of the data path's rig | `newRigOn` | Confirmed: one restore was an accident of the set-up, and the stripe must still be whole before any test's steps; the row should say that `context.DeadlineExceeded` is repeated too, beside `ErrSilent`. |
+| A slow clock is believed only on proof | `TestASlowClockSucceedsOnNewConnectionsAtItsFourthAttempt`, `TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt`, the tests of `Lag` and `Refusals` | Old ones wrong, since they demanded belief in bytes that a proxy also sends (G2), but the replacements have two gaps: they pause 2 s before each attempt, so the old pace of four is not replayed (the testers' case does that, and holds), and `TestAnEchoThatIsHeldUpUndoesNoLaterCall` tries only requests of one key, and misses the find "held echo of a copy". |
+| same | `TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock` | Old one wrong (a second late write passed for the first one's lag) and the new one stricter, but it demands that an echo heard for one key pass for another, which no SDK does and which is that find's cause, so it should echo the refusal of `/bkt/k` itself. |
+| same | `TestAClockThatIsUnderTwoSecondsBehindProvesItself` | Confirmed: the old one only recorded that a deleted rule failed, and the new one must pass for 12 lags; it allows four attempts, where bugs/slightly-slow-clock-is-refused.md says "the next attempt". |
+| same | `TestACompleteIsNoOlderThanThePartsThatItNames` | Confirmed: the old demand is byte for byte a held Complete whose part came again, and the new one demands the refusal and htslib's success, though it no longer has the old order (the part after the other write), which is worth adding with a 503. |
+| same | the agent's tests that lose or hold a write's answer | Confirmed, as strict: the header that they looked for is gone, the rig picks the same answers by `AskHeader` in the request, and no demand changed. |
+| same | the testers' promise of the fourth attempt | Old one wrong, as G2 rules, but its replacement is untrue as worded: botocore does not get through at its second attempt beside a steady writer or without a read timeout (the find "slow clock never catches up" and its twin). |
+| same | the testers' case `slow_clock_retries_on_new_connections` | Confirmed as wrong, since its four attempts are a held call's; `TestClients/slow-clocks` is stricter for boto3, nothing can replace it for clients that echo nothing, and the testers' script still has the old demand. |
+| Lost early parts are reported until they are stored | `TestTheFirstFailureGoesToTheNextCallAndEndsTheReleases`, `TestALostPartFailsTheNextRequestAndNoLaterPartIsEarly` | Confirmed, stricter: the old ones demanded G9 itself, and the new ones keep "no later part is early" and add a stranger, a failed repair, ListParts and two losses. |
+| Two dates that are no longer believed | `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | Confirmed, as strict: only the 304 of M10 became 200, but the test still demands 412 of a copy with that same date, which is the same bug (the find "copy misses a write of its second"). |
+| same | `demandJudged` | Confirmed: belief after any rebuild was M6, the record is held to the same answers, and the time of the rebuild and the doubt are each newly demanded. |
+| A large ticket | `TestResumedReadsHoldNoneOfTheBudgetForDocuments` | Confirmed, as strict: its padding is now rightly refused, the sealed ticket is checked to be within 100 bytes of the largest, and the reads and limit are the same. |
+| An export's own objects, and the test of a sidecar | `expectHas` | Confirmed, stricter: it demanded G11's silent replacement, and now demands `errOccupied` and also the old answers under `Overwrite`. |
+| same | `TestAnObjectThatNoExportHasWrittenIsReplacedOnlyOnRequest` | Confirmed, as strict: the mock answered a request for another key with the object's head, and its four cases and demands are unchanged. |
+| same | `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` | As strict for 1.8, the server that it always had, but the old test was not wrong: the guide's 1.12 with `--sidecar` is no longer refused, promise 27 was narrowed to match, and that this is safe was only read, so it needs a test with kills or a place among the known issues. |
+| A linked copy onto itself that loses a race | `TestCopyingALinkedObjectOntoItselfUndoesNoWrite` | Confirmed, as strict: 412 for a copy without a condition was V6, and the new test demands the other writer's ETag in the answer and still its bytes in the key. |
+| The algorithm of an upload that a gateway has begun | `TestPublishingToALinkAsksItNothingInVain` | Confirmed: to demand a listing that is not needed had no meaning, and the same count holds for any other gateway, though this test no longer bounds the listings of the gateway that began the upload. |
+| Turns in the leader's queue | `TestBatchesYieldToSingleWritesButNotForEver` | Confirmed, as strict: to demand that a single write wait behind an overdue batch's whole backlog was O3 itself, and the new step still demands an exact, full entry, with 999 for the batch where a yielding one would get none. |
+| The pause of a backup's rules, and the export of a missing key | `TestOnlyTheFirstOpeningOfABackupPauses` | Confirmed, stricter: its function is gone, and the new test has the same three buckets (empty, a checkpoint alone, a checkpoint with a start) through a real rebuild, and also demands exactly one pause after two rebuilds and after a late manifest. |
+| same | `TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild` | Confirmed, stricter: an export that succeeds without a key that may have been acknowledged was M9, only that one line went, and both exports must still name the key. |
+| same | the testers' cases of a catalog that was replaced while it ran | Confirmed as to the tests, which did not change, and a refusal is the stronger outcome; but the bug's report asked for a variant of A20 whose old members are unreachable, and between two catalogs of this release that now exists only in process (`TestACatalogThatMissedItsReplacementExits`), since the upgrade tests' old catalog is an earlier release. |
+| Two dates that are no longer believed | the same for its copies, `TestAReplacementIsNeverKnownToBeUnmodified`, `demandJudged`, `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` (d7107383) | Confirmed, as strict: "not modified" for a replacement's own second could hide a write, each test demands the opposite answer exactly and only for a version that is not `First`, and the last adds the demand of `If-Unmodified-Since`. |
+| (not in the journal; 96175479) | the planted bug "settle a part that is not in the bucket" | Confirmed by reading: the line moved to `finder.go`, and the new edit likewise makes `isWhole` always true. |
+| Two dates that are no longer believed | `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing`, its copies | Confirmed, as strict: 412 "not modified" at a replacement's own date was M10 for copies, and only that one of its answers has changed, to an exact 200. |
+| same | `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, now `TestAReplacementIsNeverKnownToBeUnmodified` | Confirmed, as strict: the old demand hid a write of the download's second, and the new one demands an exact answer for the same three times. |
+| same | `demandJudged` in `internal/store` (d7107383) | Confirmed, as strict: only If-Modified-Since at the own second of a version that is not `First` changes, and it is still compared exactly. |
+| same | `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | Confirmed: its old step demanded the same wrong 304, and a needless doubt still fails the new `If-Unmodified-Since` step; it takes `First` from the version under test, so it would not notice a first version that lost that mark (the s3api test above does). |
+| docs/limits.md, linked buckets | the argument that M14 has no possible fix | **Not confirmed**: the two versions have the same marks, but it is untrue that "only reading all their bytes could tell them apart" leaves no fix, because a twin must be an upload that is still *open* and was initiated in that second, which ListMultipartUploads shows. |
+| A mount's locks go by name | `locksOutlastOthersUse` | Confirmed together with `equalBytes`: the old test was not wrong and the new one is stricter about locks, but its ESTALE now follows a real append, so the ESTALE after equal bytes alone rests on `equalBytes` and the contest. |
+| The id in the repeat of a linked rename | `TestARepeatedLinkedRenameFinishesItsWorkAndUndoesNothing` | Confirmed: the old demand was wrong, since a later writer can carry the token over to other bytes, and the new one demands as exactly that no id is told. |
+| The set-up of the data path's rig (row reworded) | `newRigOn` | Confirmed: the row now names both errors that the code repeats, and any other still fails at once. |
+| A slow clock is believed only on proof (row reworded) | the testers' promise of the fourth attempt | Confirmed as true, but not as strict: the old promise was wrong (G2), and the new one gives up calls with two contested keys, which 62376a93 and 633b3136 served (the find "slow clock two keys"). |
+| (no row; ea80902b) | `TestNoLagPaceOrTTLMakesALateCallPassForASlowClock` | Confirmed: it drops the 2 s pause, so it replays the old pace as an earlier check asked, and all 25 attempts must still be refused. |
+| (no row; ea80902b) | `TestThroughAnAgentOnlyAnEchoOfARefusalProvesASlowClock` | Confirmed, and needs a row: the old one demanded that an echo of ANOTHER key's refusal pass, which is not promised, and the new one demands the same 503, 503 and 204 with the key's own refusal. |
+| (no row; 3872adf7) | `TestAHeavyCommandIsChargedForWhatItCosts` | Confirmed, and needs a row: its 63 pinned a limit that refused bursts which had worked before, and it demands the new 250 as exactly, with the same demands for the entry and the other user. |
+| (no row; 08fcd0b4) | `TestAnOriginWithoutSizesStillTellsAnExportsObjectFromAnEdit` | Confirmed: only the way in which it spells 62376a93's origin changed, and its demands did not. |
+| (no row; 06032911) | `keepsProperties` | Confirmed: it is stricter, since the metadata that must last now has names that look like a digest's. |
