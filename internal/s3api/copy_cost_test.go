@@ -68,5 +68,5 @@ func TestACopiedPartThatIsHashedHoldsNoMoreThanARequestsPrice(t *testing.T) {
 	if each > twiceThePrice {
 		failure = fmt.Errorf("each holds %d bytes", each)
 	}
-	knownissue.Allow(t, "bugs/requests-hold-more-than-their-price.md", failure)
+	knownissue.Allow(t, "bugs/copies-and-lookups-pass-the-memory-limit.md", failure)
 }

@@ -682,7 +682,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Putting a removed entry back into the users file revives the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
 - [The admin port did not limit guesses at its password](logins-are-not-rate-limited.md)
 - [A host can join a gateway under another host's id](host-joins-under-anothers-id.md)
-- [Crowds of copies in parts, of Completes that store copied parts, or of HEADs of an object with thousands of parts take a small gateway past its memory limit](requests-hold-more-than-their-price.md)
+- [Crowds of copies in parts, of Completes that store copied parts, or of HEADs of an object with thousands of parts take a small gateway past its memory limit](copies-and-lookups-pass-the-memory-limit.md)
 - [On hosts, `mayfly evict` fails for 15 minutes after a gateway's restart](evict-fails-on-hosts-after-a-restart.md)
 - [On hosts, one shard can take all the room, and pins can take all the memory](shares-ignore-the-hosts-room.md)
 - [If a host answers but its instances cannot reach the gateways, their slots stay with it](slots-stay-with-useless-instances.md)
