@@ -8,6 +8,7 @@
 | A bucket's clock that is under a minute behind shortens ages | the fix's author, by reading | The fix for slow clocks leaves so small a difference alone. |
 | A successor without early parts lists an upload short | the fix's author, by reading | It does not learn of its predecessor's losses. |
 | A linked close undoes a grant, or an identical write | the fix's author, by reading | A linked version's id has neither its grants nor anything finer than a second. |
+| A hang-up still raises `requests-failing` | the testers' reproduction, once, at ef360826 beside six other clusters; it had held after its fix | Not traced. |
 | A file and a folder of one name | the mount's author, by reading | The two are different keys, and no call names both. |
 | An export replaces a moved object of an earlier release | a tester of the fix, on the real programs | Those origins have no hash of their key. |
 | Going back with the members first hides uploads | a tester of the fix: 29 of 30 | Old leaders promise Creates, and new gateways no longer list promised uploads. |

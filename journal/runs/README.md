@@ -74,3 +74,4 @@ Each of these records what was measured, checked or read at one commit. None des
 | [figures-of-the-last-build](figures-of-the-last-build.md) | Which runs of the last build did the hypervisor spoil, and what did they give? |
 | [promises-of-62376a93](promises-of-62376a93.md) | What did 62376a93 promise, row by row? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after 62376a93 cost a PUT, an upload, a pipeline and a task on a mount? |
+| [reproductions-at-ef360826](reproductions-at-ef360826.md) | Which of the testers' reproductions hold after the fixes of 62376a93's bugs? |
