@@ -238,9 +238,12 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	}
 	if request.part.Upload != "" {
 		a.serveUpload(w, r, request)
-	} else {
-		a.forward(w, r, request)
+		return
 	}
+	if beginsUpload(r) && a.answersEarly(r) {
+		request = request.with(protocol.EarlyHeader, "1")
+	}
+	a.forward(w, r, request)
 }
 
 func (a *Agent) forward(w http.ResponseWriter, r *http.Request, request request) {

@@ -34,9 +34,19 @@ const begunElsewhere = "This upload was not begun through this Mayfly agent sinc
 // errNotStored says that the client has been given a part's refusal.
 var errNotStored = errors.New("the part was refused")
 
+func beginsUpload(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.URL.Query().Has("uploads")
+}
+
+// answersEarly reports whether this agent may answer parts of a request's client early. Some of htslib's programs ignore a failed
+// Complete, and would exit with 0 after an early part was lost.
+func (a *Agent) answersEarly(r *http.Request) bool {
+	return a.config.EarlyParts && !strings.Contains(r.UserAgent(), "htslib")
+}
+
 // noteBegun looks at a gateway's answer to any write.
 func (a *Agent) noteBegun(r *http.Request, answer *http.Response) {
-	if r.Method != http.MethodPost || !r.URL.Query().Has("uploads") {
+	if !beginsUpload(r) {
 		return
 	}
 	var document struct {
@@ -48,10 +58,12 @@ func (a *Agent) noteBegun(r *http.Request, answer *http.Response) {
 }
 
 // mayLackParts reports whether an agent that is gone may have answered one of the upload's parts early. Some clients complete whatever
-// ListParts shows, and would then publish a short object. So such an upload is not listed. A linked bucket's ids have another form.
+// ListParts shows, and would then publish a short object. So such an upload is not listed.
+//
+// Release 62376a93 marked no ids, so an agent that answers early doubts the unmarked ones too. A linked bucket's ids have another form.
 func (a *Agent) mayLackParts(id string) bool {
 	_, isOwn := object.UploadContent(id)
-	return isOwn && !a.uploader.KnowsAllOf(id)
+	return (object.TakesEarlyParts(id) || isOwn && a.config.EarlyParts) && !a.uploader.KnowsAllOf(id)
 }
 
 // serveUpload serves a request that names a multipart upload. An agent that answers no part early still waits for those of
@@ -65,7 +77,7 @@ func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request requ
 		err = a.uploader.Send(r.Context(), request.part, func(ctx context.Context, sending *uploader.Sending) error {
 			return a.writePart(w, r.WithContext(ctx), request, sending)
 		})
-	case a.config.EarlyParts && r.Method == http.MethodGet && a.mayLackParts(id):
+	case r.Method == http.MethodGet && a.mayLackParts(id):
 		ignoreBody(w, r, func() { refuse(w, r, http.StatusBadRequest, "InvalidPart", begunElsewhere) })
 	default:
 		err = a.uploader.Settle(r.Context(), id)
@@ -90,8 +102,7 @@ func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request requ
 
 // writePart is write for a part that may be answered early. It returns nil only if the part is stored.
 func (a *Agent) writePart(w http.ResponseWriter, r *http.Request, request request, sending *uploader.Sending) error {
-	// Some of htslib's programs ignore a failed Complete, and would exit with 0 after an early part was lost.
-	if r.Header.Get(protocol.AwaitedHeader) == "" && !strings.Contains(r.UserAgent(), "htslib") {
+	if a.answersEarly(r) && object.TakesEarlyParts(request.part.Upload) && r.Header.Get(protocol.AwaitedHeader) == "" {
 		request = request.with(protocol.EarlyHeader, "1")
 	}
 	u := a.beginWrite(w, r, request)

@@ -261,6 +261,34 @@ func TestAnotherAgentDoesNotListAnUploadWhosePartsMayHaveBeenEarly(t *testing.T)
 	successor.complete(data).is(200)
 }
 
+func TestAnAgentWithoutEarlyPartsListsOnlyUploadsThatCannotHaveHadAny(t *testing.T) {
+	s := newEarlySite(t, options{gateways: 1})
+	data, end := random(200_000), s.holdNextBody(stored)
+	s.part(1, data).isEarly(true)
+	end(object.ErrTooLarge)
+	s.config.EarlyParts = false
+	plain, err := agent.New(s.config, slog.New(slog.DiscardHandler))
+	must(t, err)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = plain.Serve(t.Context(), l) })
+	successor := &site{t: t, http: s.http, url: "http://" + l.Addr().String()}
+	successor.awaitReady(1)
+	successor.do("GET "+s.upload, nil).is(400).mentions("may be missing")
+
+	// An upload that was begun elsewhere gets no early answer, so any agent without the flag may list it.
+	direct := &site{t: t, http: s.http, url: "http://" + s.gateways[0].address}
+	s.upload = direct.openUpload("/bkt/k")
+	s.tier.afterBody.Store(new(func(stripe.Blob) error {
+		time.Sleep(momentToOvertake)
+		return nil
+	}))
+	s.part(1, data).isEarly(false)
+	successor.do("GET "+s.upload, nil).is(200).mentions(fmt.Sprintf("%x", md5.Sum(data)))
+}
+
 func TestAStoppingAgentStoresItsEarlyParts(t *testing.T) {
 	s := newEarlySite(t, options{gateways: 1})
 	stopping, err := agent.New(s.config, slog.New(slog.DiscardHandler))

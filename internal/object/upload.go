@@ -103,6 +103,16 @@ func NewUploadID(initiated time.Time, content stripe.ContentID) string {
 	return fmt.Sprintf("%0*x%s", uploadTimeDigits, initiated.UnixMilli(), content)
 }
 
+// EarlyMark ends the id of an upload whose parts an agent may answer before they are durable. An agent that dies leaves no
+// record of the parts that it has lost, so only the id can tell another agent that the upload may lack some.
+const EarlyMark = ".early"
+
+// TakesEarlyParts reports whether an upload's id has the EarlyMark.
+func TakesEarlyParts(id string) bool {
+	_, isOwn := UploadContent(id)
+	return isOwn && strings.HasSuffix(id, EarlyMark)
+}
+
 // UploadTime returns the time that NewUploadID was given, from which the upload's age counts. It is after Initiated if
 // the bucket's clock was far behind the gateway's.
 func UploadTime(id string) time.Time {

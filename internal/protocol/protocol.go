@@ -105,7 +105,7 @@ const (
 	// body, and never does so once it has given up. A gateway may ask several times.
 	AskHeader = HeaderPrefix + "Ask"
 	// EarlyHeader says that the agent may answer a part before it is durable. The question of AskHeader then also has
-	// the headers of that answer, with its ETag, unless the gateway has lost the bucket.
+	// the headers of that answer, with its ETag, unless the gateway has lost the bucket. On a Create, it asks for an id with object.EarlyMark.
 	EarlyHeader = HeaderPrefix + "Early"
 	// AnsweredHeader comes with the later tries of such a part, and holds the request id that its client was given.
 	AnsweredHeader = HeaderPrefix + "Answered"

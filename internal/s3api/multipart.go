@@ -34,7 +34,11 @@ func (c *ownHandler) createUpload() (err error) {
 	if err != nil {
 		return err
 	}
-	id, err := c.change.CreateUpload(c.ctx, c.bucket.BucketRef, u)
+	mark := ""
+	if c.header(protocol.EarlyHeader) != "" {
+		mark = object.EarlyMark
+	}
+	id, err := c.change.CreateMarkedUpload(c.ctx, c.bucket.BucketRef, u, mark)
 	if err != nil {
 		return err
 	}
@@ -118,7 +122,7 @@ func (c *ownHandler) putPart(u object.Upload, number int) error {
 			return finish()
 		}
 	}
-	if c.header(protocol.EarlyHeader) != "" {
+	if c.header(protocol.EarlyHeader) != "" && object.TakesEarlyParts(u.ID) { // an agent of release 62376a93 asks for any upload
 		c.previewPart(&body)
 	}
 	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)

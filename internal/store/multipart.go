@@ -13,6 +13,11 @@ import (
 
 // CreateUpload opens a multipart upload, and returns its id.
 func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
+	return w.CreateMarkedUpload(ctx, b, u, "")
+}
+
+// CreateMarkedUpload is CreateUpload for an id that ends in a mark, such as object.EarlyMark.
+func (w *Write) CreateMarkedUpload(ctx context.Context, b object.BucketRef, u object.Upload, mark string) (string, error) {
 	if w.earlier != nil {
 		return w.earlier.Made, nil
 	}
@@ -20,7 +25,7 @@ func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.U
 		return "", err
 	}
 	u.Initiated = w.store.now()
-	u.ID = object.NewUploadID(ageFrom(u.Initiated), newContent(ctx))
+	u.ID = object.NewUploadID(ageFrom(u.Initiated), newContent(ctx)) + mark
 	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
 }
 

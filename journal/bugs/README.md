@@ -676,6 +676,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)
 - [Counts that a bug had spoilt stayed wrong, and `fsck` passed](counts-stay-wrong.md)
 - [A backup can copy rotten bytes, if its server repeats a checksum that it has stored](backup-trusts-a-stored-checksum.md)
+- [A successor without early parts listed an upload short](plain-successor-lists-short.md)
 - [If a gateway starts while the bucket's clock is minutes ahead, `aws s3 sync` can skip an edit](start-in-a-leap-hides-edits.md)
 - [Two `mayfly expire` commands at once can lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
 - [`mayfly expire` previews an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)

@@ -6,7 +6,6 @@
 | --- | --- | --- |
 | An old salvage's counts stay wrong until a repair | a tester of the fix, on the real programs | Nothing recounts at an upgrade, or when a backup is opened. A count that disagrees with its holders should stop the collector. |
 | A bucket's clock that is under a minute behind shortens ages | the fix's author, by reading | The fix for slow clocks leaves so small a difference alone. |
-| A successor without early parts lists an upload short | the fix's author, by reading | It does not learn of its predecessor's losses. |
 | A linked close undoes a grant, or an identical write | the fix's author, by reading | A linked version's id has neither its grants nor anything finer than a second. |
 | A hang-up still raises `requests-failing` | the testers' reproduction, once, at ef360826 beside six other clusters; it had held after its fix | Not traced. |
 | A file and a folder of one name | the mount's author, by reading | The two are different keys, and no call names both. |
