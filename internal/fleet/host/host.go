@@ -8,6 +8,7 @@
 //	instances.go  starting, invoking and ending the instances
 //	limit.go      how much memory there is to lend
 //	process.go    the instance's own process
+//	proof.go      how a host shows that its id is its own
 //	protocol.go   the calls
 //
 // Package platform is the gateway's side.

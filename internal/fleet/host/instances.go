@@ -2,11 +2,11 @@ package host
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +20,7 @@ const longestPoll = 10 * time.Second
 // instances are the host's processes, at most one for each slot.
 type instances struct {
 	config Config
+	proof  Proof
 	id     wire.HostID
 	logger *slog.Logger
 
@@ -42,8 +43,9 @@ type instance struct {
 }
 
 func newInstances(c Config, logger *slog.Logger) *instances {
+	proof := Proof(rand.Text())
 	return &instances{
-		config: c, id: wire.HostIDOf(rand.Uint64()), logger: logger,
+		config: c, proof: proof, id: proof.ID(), logger: logger,
 		bySlot: map[wire.Slot]*instance{}, revision: 1, changed: make(chan struct{}),
 	}
 }
@@ -60,7 +62,7 @@ func (s *instances) state() (State, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return State{
-		Revision: s.revision, ID: s.id, Name: s.config.Name, Zone: s.config.Zone,
+		Revision: s.revision, ID: s.id, Proof: s.proof, Name: s.config.Name, Zone: s.config.Zone,
 		Free: max(0, s.limit-s.used), Slots: slices.Collect(maps.Keys(s.bySlot)),
 	}, s.changed
 }

@@ -53,6 +53,7 @@ type Poll struct {
 type State struct {
 	Revision   uint64 // counts its changes, from 1
 	ID         wire.HostID
+	Proof      Proof `json:",omitempty"`
 	Name, Zone string
 	Free       int64 // the memory that it would lend to further instances
 	Slots      []wire.Slot

@@ -49,12 +49,3 @@ func TestASlotLeavesAHostWhoseInstanceWasGivenUp(t *testing.T) {
 		return errors.New("ten adoptions of the slot have all found the same instance")
 	}))
 }
-
-func TestAHostCannotJoinUnderAnothersID(t *testing.T) {
-	knownissue.Expect(t, "bugs/host-joins-under-anothers-id.md", inBubble(t, func(s *site) error {
-		s.add("", 1)
-		in := s.mustAdopt(0)
-		s.connect(&machine{id: in.Boot.Host(), room: 1})
-		return s.serve(in)
-	}))
-}

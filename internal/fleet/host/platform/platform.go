@@ -9,6 +9,7 @@ package platform
 
 import (
 	"context"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -61,9 +62,10 @@ type Hosts struct {
 	settledAt time.Time
 }
 
-// lender is one connected host. All but its first two fields are guarded by the lock of Hosts.
+// lender is one connected host. All but its first three fields are guarded by the lock of Hosts.
 type lender struct {
 	id     wire.HostID
+	proof  host.Proof
 	caller *http.ClientConn
 
 	state        host.State
@@ -98,14 +100,17 @@ func (p *Hosts) follow(ctx context.Context, conn net.Conn) {
 	}
 	defer caller.Close()
 	state, err := p.poll(ctx, caller, 0)
-	if err != nil || state.ID == 0 {
+	if err != nil {
 		return
 	}
-	l := &lender{id: state.ID, caller: caller}
+	l := &lender{id: state.ID, proof: state.Proof, caller: caller}
 	logger := p.cfg.Logger.With("host", state.Name[:min(len(state.Name), mostName)], "address", conn.RemoteAddr().String())
-	logger.Info("a host has joined", "free", state.Free, "instances", len(state.Slots))
-	p.join(l, state)
+	if !state.MayClaimID() || !p.join(l, state) {
+		logger.Warn("a host is turned away, because it cannot prove that its id is its own")
+		return
+	}
 	defer p.leave(l)
+	logger.Info("a host has joined", "free", state.Free, "instances", len(state.Slots))
 	for sleep.For(ctx, pollGap) {
 		next, err := p.poll(ctx, caller, state.Revision)
 		if errors.Is(err, context.Canceled) {
@@ -148,18 +153,24 @@ func (p *Hosts) update(change func()) {
 	change()
 }
 
-func (p *Hosts) join(l *lender, state host.State) {
+// join lets a host take over from an earlier connection only with that one's proof. A host of release 62376a93 has none,
+// so it dials again until the pings have ended the connection that it gave up.
+func (p *Hosts) join(l *lender, state host.State) (admitted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.byID) == 0 {
 		p.settledAt = time.Now().Add(settleTime)
 	}
-	if earlier := p.byID[l.id]; earlier != nil { // which the host has given up
+	if earlier := p.byID[l.id]; earlier != nil {
+		if l.proof == "" || subtle.ConstantTimeCompare([]byte(l.proof), []byte(earlier.proof)) == 0 {
+			return false
+		}
 		l.shunnedUntil = earlier.shunnedUntil
 		go earlier.caller.Close()
 	}
 	l.note(state)
 	p.byID[l.id] = l
+	return true
 }
 
 func (p *Hosts) leave(l *lender) {

@@ -2,6 +2,7 @@ package platform
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"maps"
@@ -26,6 +27,7 @@ const instanceMemory = 64 << 20
 // machine is a host without processes.
 type machine struct {
 	id    wire.HostID
+	proof host.Proof
 	zone  string
 	room  int
 	leave context.CancelFunc
@@ -38,7 +40,7 @@ type machine struct {
 
 func (m *machine) state() host.State {
 	m.revision++
-	return host.State{Revision: m.revision, ID: m.id, Zone: m.zone, Free: int64(m.room-len(m.copies)) * instanceMemory, Slots: slices.Collect(maps.Keys(m.copies))}
+	return host.State{Revision: m.revision, ID: m.id, Proof: m.proof, Zone: m.zone, Free: int64(m.room-len(m.copies)) * instanceMemory, Slots: slices.Collect(maps.Keys(m.copies))}
 }
 
 func (m *machine) count() int {
@@ -82,7 +84,8 @@ func newSite(t *testing.T, zones ...string) *site {
 }
 
 func (s *site) add(zone string, room int) *machine {
-	m := &machine{id: wire.HostID(len(s.machines) + 1), zone: zone, room: room, copies: map[wire.Slot]wire.Woke{}}
+	proof := host.Proof(rand.Text())
+	m := &machine{id: proof.ID(), proof: proof, zone: zone, room: room, copies: map[wire.Slot]wire.Woke{}}
 	s.machines = append(s.machines, m)
 	s.connect(m)
 	return m
@@ -230,6 +233,49 @@ func TestInstancesMoveToHostsThatJoinAndThenStay(t *testing.T) {
 		}
 		if crowded := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.count() > 1 }); crowded || moves != 13 {
 			t.Errorf("after %d moves, a host has two instances: %v", moves, crowded)
+		}
+	})
+}
+
+func TestAHostCannotJoinUnderAnothersID(t *testing.T) {
+	for _, guess := range []host.Proof{"", "a guess"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSite(t)
+			honest := s.add("", 1)
+			in := s.mustAdopt(0)
+			impostor := &machine{id: in.Boot.Host(), proof: guess, room: 1}
+			s.connect(impostor)
+			if err := s.serve(in); err != nil {
+				t.Errorf("beside the honest host: %v", err)
+			}
+			honest.leave()
+			time.Sleep(time.Second)
+			s.connect(impostor)
+			if s.Supply("").Hosts != 0 {
+				t.Error("it has joined while the honest host was away")
+			}
+		})
+	}
+}
+
+func TestOnlyAHostWithAProofTakesOverFromItsLastConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		proven := s.add("", 1)
+		in, endFirst := s.mustAdopt(0), proven.leave
+		s.connect(proven)
+		endFirst()
+		time.Sleep(time.Second)
+		if err := s.serve(in); err != nil {
+			t.Errorf("on its second connection: %v", err)
+		}
+
+		old := &machine{id: 3, room: 1, copies: map[wire.Slot]wire.Woke{}} // of release 62376a93
+		s.connect(old)
+		in = s.mustAdopt(1)
+		s.connect(&machine{id: old.id, room: 1})
+		if err := s.serve(in); err != nil || old.count() != 1 {
+			t.Errorf("an earlier release's host beside an impostor: %v", err)
 		}
 	})
 }
