@@ -12,7 +12,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	bucketclient "mayfly/internal/backing"
-	"mayfly/internal/base/knownissue"
 	"mayfly/lab/cluster/labtest"
 )
 
@@ -79,12 +78,10 @@ func TestALaterVersitygwWithASidecarIsRefusedToo(t *testing.T) {
 	bare := bucketclient.NewS3(bucketclient.Config{
 		Endpoint: s.url(9200), Region: siteRegion, Bucket: "mayfly", Stall: patience, Credentials: credentials.NewStaticCredentialsProvider(siteKey, siteSecret, ""),
 	})
-	var failure error
 	if err := bucketclient.WithVetting(bucketclient.WithRetry(bare), bare).Vet(t.Context(), slog.New(slog.DiscardHandler)); !errors.Is(err, bucketclient.ErrAttributesApart) {
-		must(t, err)
-		failure = errors.New("it passes the tests of a node's start")
+		t.Errorf("the tests of a node's start give %v", err)
 	}
-	knownissue.Expect(t, "bugs/later-sidecar-is-not-refused.md", failure)
+	s.expectExit(soleMember+siteBucket+" --dir "+t.TempDir(), "--sidecar")
 }
 
 func TestARepairLeavesABackupAlone(t *testing.T) {
