@@ -82,10 +82,20 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 	if !strings.Contains(*c.Destination, "://") && !strings.HasPrefix(*c.Destination, "s3:") { // s3:/name is a slip, and not a folder
 		return c.exportToFolder(ctx, cfg, *c.Destination, out)
 	}
-	if cfg.Target, err = c.openBucket(ctx); err != nil {
+	bucket, err := c.openBucket(ctx)
+	if err != nil {
 		return err
 	}
+	cfg.Target = bucket
+	defer tellOfAside(&bucket.Aside)
 	return c.export(ctx, cfg, out)
+}
+
+func tellOfAside(a *export.Aside) {
+	if kept := a.Kept.Load(); kept > 0 {
+		fmt.Fprintf(os.Stderr, "Note: %d objects that an earlier release exported were out of date. In case somebody had moved them to their names, "+
+			"they are kept under %s in the destination, which you may delete.\n", kept, a.AsideFolder())
+	}
 }
 
 func (c *exportCommand) exportToFolder(ctx context.Context, cfg export.Config, dir string, out io.Writer) error {
@@ -100,6 +110,7 @@ func (c *exportCommand) exportToFolder(ctx context.Context, cfg export.Config, d
 	}
 	folder.Overwrite = c.Overwrite
 	cfg.Target = folder
+	defer tellOfAside(&folder.Aside)
 	err = errors.Join(c.export(ctx, cfg, out), folder.Close())
 	if err != nil && isNew {
 		_ = os.Remove(dir) // which fails if anything was exported
@@ -107,7 +118,7 @@ func (c *exportCommand) exportToFolder(ctx context.Context, cfg export.Config, d
 	return err
 }
 
-func (c *exportCommand) openBucket(ctx context.Context) (export.Target, error) {
+func (c *exportCommand) openBucket(ctx context.Context) (*export.Bucket, error) {
 	name, prefix, err := splitTarget(*c.Destination)
 	if err != nil {
 		return nil, err

@@ -37,6 +37,7 @@ const (
 type Bucket struct {
 	// Overwrite lets it replace objects that no export has written.
 	Overwrite bool
+	Aside
 
 	client       *s3.Client
 	reader       backing.Bucket // the same bucket, whose downloads end if they stall
@@ -120,6 +121,11 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	case b.Overwrite:
 		return from.names(v) && holds(v), ctx.Err()
 	case isOutdated && slices.ContainsFunc(from.versions(aws.ToInt64(found.ContentLength)), holds):
+		if from.lacksKey() && !holds(v) {
+			if err := b.setAside(ctx, v, found); err != nil {
+				return false, err
+			}
+		}
 	case mayBeUnfinished && !hasMetadata(found, metadata), !holds(v):
 		return false, cmp.Or(ctx.Err(), errOccupied)
 	case !isOutdated && !mayBeUnfinished:

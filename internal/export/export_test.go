@@ -263,7 +263,7 @@ func TestAnExportReplacesOnlyWhatAnExportHasWritten(t *testing.T) {
 	r.put("edited", 10)
 	r.put("exported", 10)
 	r.export("")
-	earlier, v := r.put("unmarked", 10) // as an earlier release has written it
+	earlier, v := r.put("unmarked", 10) // as on a file system without extended attributes
 	must(t, errors.Join(os.WriteFile(r.dir+"/unmarked", earlier, 0o600), os.Chtimes(r.dir+"/unmarked", dateOf(v), dateOf(v))))
 	for _, key := range []string{"edited", "exported", "foreign", "same", "unmarked"} {
 		want[key], _ = r.put(key, 20)

@@ -35,6 +35,7 @@ const mostUnsynced = 1 << 16
 type Folder struct {
 	// Overwrite lets it replace files that no export has written, or that were changed since.
 	Overwrite bool
+	Aside
 
 	root *os.Root
 	// partial holds the files that are being written.
@@ -127,10 +128,10 @@ func makeDurably(dir string, sync func(*os.File, error) error) error {
 }
 
 // dateOf is the time that a version's file gets. S3's dates end at the second, so the
-// fraction is free to stand for the ETag, and tells two versions of one second apart.
+// fraction is free to stand for the ETag and the key. It tells two versions of one second apart, and shows that a file has been moved.
 func dateOf(v object.Version) time.Time {
 	const step = 100 * time.Nanosecond // the finest that NTFS and SMB keep
-	return v.Modified.Truncate(time.Second).Add(time.Duration(crc32.ChecksumIEEE([]byte(v.ETag))) * step % time.Second)
+	return v.Modified.Truncate(time.Second).Add(time.Duration(crc32.ChecksumIEEE([]byte(v.ETag+v.Key))) * step % time.Second)
 }
 
 // isMarker reports whether an object only stands for a folder, as those do that consoles make.
@@ -220,7 +221,7 @@ func (f *Folder) Create(_ context.Context, v object.Version) (Writer, error) {
 	w := &fileWriter{folder: f, version: v, name: path.Join(f.partial, rand.Text())}
 	var err error
 	if w.replaces, err = f.look(v); w.replaces != nil && !isMarker(v) {
-		err = f.checkOwn(v, w.replaces)
+		w.namesKey, err = f.checkOwn(v, w.replaces)
 	}
 	if err != nil {
 		return nil, err
@@ -236,6 +237,7 @@ type fileWriter struct {
 	file    *os.File
 	// replaces is what had the name at the start, and may be replaced. It is nil if nothing had.
 	replaces fs.FileInfo
+	namesKey bool // as checkOwn has found
 }
 
 func (w *fileWriter) Write(_ context.Context, p Part) error {
@@ -269,7 +271,7 @@ func (w *fileWriter) Finish(context.Context) error {
 	if err := w.file.Close(); err != nil {
 		return err
 	}
-	return w.folder.place(w.name, w.version, w.replaces)
+	return w.place()
 }
 
 func (w *fileWriter) Abort(context.Context) {
@@ -278,7 +280,8 @@ func (w *fileWriter) Abort(context.Context) {
 }
 
 // place gives a whole file its name.
-func (f *Folder) place(partial string, v object.Version, replaces fs.FileInfo) error {
+func (w *fileWriter) place() error {
+	f, v := w.folder, w.version
 	f.placing.Lock()
 	defer f.placing.Unlock()
 	old, err := f.look(v)
@@ -292,15 +295,20 @@ func (f *Folder) place(partial string, v object.Version, replaces fs.FileInfo) e
 		return err
 	}
 	if isMarker(v) {
-		return f.root.Remove(partial)
+		return f.root.Remove(w.name)
 	}
 	if old != nil && f.isSpeltOtherwise(v.Key, old) {
 		return fmt.Errorf("%w: this file system takes its name for that of another file", ErrKey)
 	}
-	if old != nil && !f.Overwrite && (replaces == nil || markOf(old) != markOf(replaces)) { // somebody has written it meanwhile
+	if old != nil && !f.Overwrite && (w.replaces == nil || markOf(old) != markOf(w.replaces)) { // somebody has written it meanwhile
 		return errOccupied
 	}
-	return ofName(f.root.Rename(partial, v.Key))
+	if old != nil && !f.Overwrite && !w.namesKey {
+		if err := f.setAside(v.Key); err != nil {
+			return err
+		}
+	}
+	return ofName(f.root.Rename(w.name, v.Key))
 }
 
 // isSpeltOtherwise reports whether a name leads to a file only because the file system ignores case, as a Mac's does.

@@ -62,8 +62,11 @@ func (o origin) names(v object.Version) bool {
 // isOf reports whether an export can have given it to a key.
 func (o origin) isOf(key string) bool {
 	fields := strings.Fields(string(o))
-	return len(fields) == 3 || len(fields) > 3 && fields[3] == hashOfKey(key)
+	return o.lacksKey() || len(fields) > 3 && fields[3] == hashOfKey(key)
 }
+
+// lacksKey reports whether an earlier release wrote it. See aside.go.
+func (o origin) lacksKey() bool { return len(strings.Fields(string(o))) == 3 }
 
 // versions returns each that an origin of its key can mean, for an object that has that size now.
 func (o origin) versions(size int64) []object.Version {

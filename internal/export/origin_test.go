@@ -66,6 +66,9 @@ func (d *destination) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		maps.Copy(w.Header(), old.header)
 		w.Header().Set("ETag", old.etag())
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(old.data))
+	case r.Header.Get("X-Amz-Copy-Source") != "":
+		d.objects[key] = d.objects[strings.TrimPrefix(r.Header.Get("X-Amz-Copy-Source"), "plain/")]
+		io.WriteString(w, "<Result><ETag>1</ETag></Result>")
 	case query.Has("uploads"):
 		d.upload = sent
 		io.WriteString(w, "<Result><UploadId>1</UploadId></Result>")

@@ -54,26 +54,34 @@ func isOfOtherBlobs(file *os.File, v object.Version) bool {
 	return err == nil && attributeOf(file, markName) == markOf(info) && blobs != "" && blobs != stripe.NameOf(v.Blobs).String()
 }
 
-// checkOwn fails unless the file with a version's name is as some export has left it.
-func (f *Folder) checkOwn(v object.Version, info fs.FileInfo) error {
+// checkOwn fails unless the file with a version's name is as some export has left it. It reports whether anything shows
+// that the export wrote it under this name. If not, see aside.go.
+func (f *Folder) checkOwn(v object.Version, info fs.FileInfo) (namesKey bool, _ error) {
 	if f.Overwrite || info.Size() == v.Size && info.ModTime().Equal(dateOf(v)) {
-		return nil
+		return true, nil
 	}
 	file, err := f.root.Open(v.Key)
 	if err != nil {
-		return errors.Join(errOccupied, err)
+		return false, errors.Join(errOccupied, err)
 	}
 	defer file.Close()
-	if key := attributeOf(file, keyName); key != "" && key != hashOfKey(v.Key) {
-		return errOccupied
+	key := attributeOf(file, keyName)
+	if key != "" && key != hashOfKey(v.Key) {
+		return false, errOccupied
 	}
-	if attributeOf(file, markName) == markOf(info) {
-		return nil
+	if attributeOf(file, markName) != markOf(info) {
+		// It may never have had a mark. But the date stands for the ETag, which is the MD5 of an object in one part.
+		itself := object.Version{Key: v.Key, Modified: info.ModTime(), Digest: object.Digest{ETag: fmt.Sprintf("%x", md5Of(file, info.Size()))}}
+		if info.ModTime().Equal(dateOf(itself)) {
+			return true, nil
+		}
+		itself.Key = "" // as earlier releases dated it
+		if !info.ModTime().Equal(dateOf(itself)) {
+			return false, errOccupied
+		}
 	}
-	// Earlier releases left no mark. But the date stands for the ETag, which is the MD5 of an object in one part.
-	itself := object.Version{Modified: info.ModTime(), Digest: object.Digest{ETag: fmt.Sprintf("%x", md5Of(file, info.Size()))}}
-	if info.ModTime().Equal(dateOf(itself)) {
-		return nil
+	if key == "" && v.First {
+		return false, errOccupied
 	}
-	return errOccupied
+	return key != "", nil
 }

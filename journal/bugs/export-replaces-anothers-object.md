@@ -11,7 +11,7 @@
 **Fix.** An origin counts only while the object has the bytes that it describes. For that it now also has the sizes of the version's parts. An origin without room is a small object under `.mayfly-origins/`, which is written after its object.
 Each write has `If-None-Match: *`, or `If-Match` with the ETag that was judged. After a failure the export looks whether its own earlier try has made the object.
 
-A tester of this fix found two more ways. An object or file that somebody had moved to another name still passed for an export's, so origins and marks now have a hash of their key. Those of 62376a93 have none, and still vouch for a copy.
+A tester of this fix found two more ways. An object or file that somebody had moved to another name still passed for an export's, so origins and marks now have a hash of their key. Those of 62376a93 have none, which [took another fix](export-replaces-an-earlier-releases-moved-object.md).
 And an object without room for its origin never got one, if an earlier release or a killed export had written it. It is now written once more.
 
 A tag could have held the origin, but an object may have all ten. A small object beside every exported one would have spared all downloads, and doubled the requests and the keys.
