@@ -2578,7 +2578,7 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 ## The checks of the changes since 62376a93
 
 Six testers, who wrote none of these changes, each checked some of them, mostly by reading. A later row can answer an earlier one's doubt. Names such as G2 are those of the testers' list of bugs.
-Two checks stand against their change: the promise to slow clocks is weaker than it was, and [versitygw 1.12 with a sidecar](bugs/later-sidecar-is-not-refused.md) is not refused. Both are in the known issues.
+Two checks stand against their change: the promise to slow clocks is weaker than it was, and [versitygw 1.12 with a sidecar](bugs/later-sidecar-is-not-refused.md) was not refused. The second has since been fixed.
 
 | section | test | verdict |
 | --- | --- | --- |

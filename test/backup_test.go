@@ -10,6 +10,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,6 +27,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
+	bucketclient "mayfly/internal/backing"
 	"mayfly/internal/backup"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/stripe"
@@ -171,9 +175,39 @@ func TestTheCommandsOfTheGuidesToBackupAndExportWork(t *testing.T) {
 
 func TestACopyOnTheServerOfSpoiltBytesDoesNotReplaceASoundBackup(t *testing.T) {
 	t.Parallel()
+	backUpSpoiltBytes(t, func(*harness.Cluster, *sync.Map) string { return "--backing-is-s3" })
+}
+
+func TestAChecksumThatItsServerOnlyRepeatsDoesNotReplaceASoundBackup(t *testing.T) {
+	t.Parallel()
+	backUpSpoiltBytes(t, func(c *harness.Cluster, storedSums *sync.Map) string {
+		server, err := url.Parse(c.Backing.Endpoint)
+		must(t, err)
+		proxy := httputil.NewSingleHostReverseProxy(server)
+		proxy.ModifyResponse = func(answer *http.Response) error {
+			_, key, _ := strings.Cut(answer.Request.Header.Get("X-Amz-Copy-Source"), "/")
+			stored, isSpoilt := storedSums.Load(key)
+			if !isSpoilt {
+				return nil
+			}
+			body, err := io.ReadAll(answer.Body)
+			body = regexp.MustCompile(`CRC32C>.{8}<`).ReplaceAllLiteral(body, fmt.Appendf(nil, "CRC32C>%s<", stored))
+			err = errors.Join(err, answer.Body.Close())
+			answer.Body = io.NopCloser(bytes.NewReader(body))
+			return err
+		}
+		repeating := httptest.NewServer(proxy)
+		t.Cleanup(repeating.Close)
+		return "--backing-endpoint " + repeating.URL
+	})
+}
+
+// backUpSpoiltBytes gives flagsFor a map that will hold the checksum which each spoilt segment had when it was sound.
+func backUpSpoiltBytes(t *testing.T, flagsFor func(c *harness.Cluster, storedSums *sync.Map) string) {
 	ctx, c := t.Context(), labtest.Start(t, "--max-instances=0", "--gateways=1", "--profile=brief")
 	o, e, sound := newOperator(t, c, "backup"), gateway(c, 0), randomBytes(100_000)
-	const backUp = "backup --config gateway.json --to backup"
+	var storedSums sync.Map
+	backUp := "backup --config gateway.json --to backup " + flagsFor(c, &storedSums)
 	e.makeBucket(t)
 	must(t, e.put(ctx, "k", sound))
 	o.run(backUp)
@@ -182,6 +216,7 @@ func TestACopyOnTheServerOfSpoiltBytesDoesNotReplaceASoundBackup(t *testing.T) {
 	for _, key := range storedKeys(t, c, c.Backing.Bucket, "") {
 		if isSegment(key) && !slices.Contains(backedUp, key) {
 			data := contentOf(t, backing(c), c.Backing.Bucket, key)
+			storedSums.Store(key, bucketclient.ChecksumOf(data))
 			data[len(data)/2]++
 			_, err := backing(c).PutObject(ctx, &s3.PutObjectInput{Bucket: &c.Backing.Bucket, Key: &key, Body: bytes.NewReader(data)})
 			must(t, err)

@@ -132,7 +132,7 @@ func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backi
 	checkCopies := sync.OnceValue(func() error { return backing.CheckCopies(ctx, target) })
 	cfg := backup.Config{
 		Source: backing.WithLongRetry(pace.Around(s.way.Bucket)), Target: backing.WithLongRetry(uplink.Around(target)), TargetName: c.targetName(),
-		Progress: &backup.Progress{}, Logger: logger, Recheck: c.recheck(),
+		Progress: &backup.Progress{}, Logger: logger, Recheck: c.recheck(), HashesCopies: backing.HashesCopies(s.bare),
 		Prepare: func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			if err := checkCopies(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,6 +108,25 @@ func TestEveryServerMustHonourConditions(t *testing.T) {
 			t.Errorf("verdict: %v", err)
 		}
 	})
+}
+
+func TestAServerThatFailsInAnyRhythmIsNotTakenForASidecar(t *testing.T) {
+	for period := int64(2); period < 6; period++ {
+		synctest.Test(t, func(t *testing.T) {
+			var heads atomic.Int64
+			server := &plainServer{}
+			bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodHead && (heads.Add(1) < 40 || heads.Load()%period != 0) {
+					w.WriteHeader(http.StatusInternalServerError)
+					return
+				}
+				server.ServeHTTP(w, r)
+			})
+			if err := backing.WithVetting(backing.WithRetry(bucket), bucket).Vet(t.Context(), slog.New(slog.DiscardHandler)); err != nil || heads.Load() < 40 {
+				t.Errorf("with one answer in %d, after %d: %v", period, heads.Load(), err)
+			}
+		})
+	}
 }
 
 func TestAServerMayRefuseToCopyInAnyWords(t *testing.T) {

@@ -9,10 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"mayfly/internal/base/awsendpoint"
 )
 
 // ErrCopyUnverified is the ErrRejected of a copy that was made, but for which the server gave another checksum, or none.
@@ -73,6 +76,12 @@ func (b *S3) copyOverAProbe(ctx context.Context) error {
 	}
 	_, err := b.createFrom(ctx, to, b, from)
 	return err
+}
+
+// HashesCopies reports whether a bucket, as Flags.Open returned it, is on S3 itself, which hashes the bytes that it copies. Another
+// server may answer with the checksum that it once stored for the source. No probe can show that, since no request makes bytes rot.
+func HashesCopies(bare Bucket) bool {
+	return !slices.ContainsFunc(servers(bare), func(s *S3) bool { return !s.config.LabOnly && awsendpoint.CheckS3(s.config.Endpoint) != nil })
 }
 
 // ReplaceSegment stores a segment in one step over whatever has its key, which Put never does. It takes a bucket as

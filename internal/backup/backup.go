@@ -56,6 +56,8 @@ type Config struct {
 	Prepare func(context.Context) error
 	// CopyOnServer is backing.CopySegment for the two buckets, after backing.CheckCopies.
 	CopyOnServer func(ctx context.Context, key string, sum uint32) error
+	// HashesCopies is backing.HashesCopies for the source.
+	HashesCopies bool
 	// ReplaceSegment is backing.ReplaceSegment for the target.
 	ReplaceSegment func(ctx context.Context, key string, data []byte) error
 	// HasSum is backing.HasSum for the target.

@@ -367,6 +367,11 @@ func (r *run) mendSegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 
 func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
 	if !r.viaClient.Load() {
+		if !r.HashesCopies { // the check comes first, or a rotten copy could stay in the target under a right checksum
+			if _, err := backing.GetSegment(ctx, r.Source, s, segment); err != nil {
+				return err
+			}
+		}
 		switch err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key, s.SegmentSum(segment)) }); {
 		case errors.Is(err, backing.ErrCopyUnverified), errors.Is(err, backing.ErrExists):
 			if err = r.verify(ctx, s, segment); needsMending(err) {

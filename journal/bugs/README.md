@@ -675,14 +675,15 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A store under KMS could be backed up into one of its own buckets](kms-store-backs-up-into-itself.md)
 - [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)
 - [Counts that a bug had spoilt stayed wrong, and `fsck` passed](counts-stay-wrong.md)
-- [A backup can copy rotten bytes, if its server repeats a checksum that it has stored](backup-trusts-a-stored-checksum.md)
+- [A backup could copy rotten bytes, if its server repeated a checksum that it had stored](backup-trusts-a-stored-checksum.md)
+- [An export replaced an object of an earlier release that somebody had moved](export-replaces-an-earlier-releases-moved-object.md)
 - [A successor without early parts listed an upload short](plain-successor-lists-short.md)
 - [If a gateway starts while the bucket's clock is minutes ahead, `aws s3 sync` can skip an edit](start-in-a-leap-hides-edits.md)
 - [Two `mayfly expire` commands at once can lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
 - [`mayfly expire` previews an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)
 - [Putting a removed entry back into the users file revives the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
 - [The admin port did not limit guesses at its password](logins-are-not-rate-limited.md)
-- [A host can join a gateway under another host's id](host-joins-under-anothers-id.md)
+- [A host could join a gateway under another host's id](host-joins-under-anothers-id.md)
 - [Crowds of copies in parts, of Completes that store copied parts, or of HEADs of an object with thousands of parts take a small gateway past its memory limit](copies-and-lookups-pass-the-memory-limit.md)
 - [On hosts, `mayfly evict` fails for 15 minutes after a gateway's restart](evict-fails-on-hosts-after-a-restart.md)
 - [On hosts, one shard can take all the room, and pins can take all the memory](shares-ignore-the-hosts-room.md)
@@ -706,7 +707,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A catalog that had only lost the bucket could be replaced, and served stale reads](replaced-catalog-within-reach.md)
 - [A new key whose bytes were lost was a plain 404, although a late member had its claim](late-members-claim-is-ignored.md)
 - [DeleteBucket was silent for a minute behind 250,000 open uploads](delete-bucket-waits-for-its-uploads.md)
-- [versitygw 1.12 with `--sidecar` is not refused](later-sidecar-is-not-refused.md)
+- [versitygw 1.12 with `--sidecar` was not refused](later-sidecar-is-not-refused.md)
 - [A gateway whose large segments hang, while small ones are stored, stays ready](gateway-whose-large-segments-hang-stays.md)
 - [A gateway's death can fail the close of a new file in a linked bucket](linked-creation-is-not-repeated.md)
 - [After a linked rename whose answer had no id, an open file's close gets ESTALE](linked-rename-loses-its-version.md)
