@@ -4,9 +4,9 @@ Stands
 
 ## The rule of today
 
-A write that looks late is refused, unless it carries proof that it was sent after a refusal of ours. The proof names the date of the write for which it was refused. The attempt passes only while no later date has been recorded, and is itself recorded a second later. So a proof that is held up undoes nothing later.
+A write that looks late is refused, unless it carries proof that it was sent after a refusal of ours. The proof is [a hash of the dates](bugs/slow-clock-fails-on-two-keys.md) of the writes for which it was refused. The attempt passes only while those are unchanged, and is itself recorded a second later. So a proof that is held up undoes nothing later.
 
-The proof is given and believed only while exactly one of the request's keys has a later date. A tester had shown that a copy's echo, which was heard for its source, also excused the client's own later write of the target. `TestAnEchoExcusesOnlyTheKeyForWhichItWasRefused` holds that.
+The hash covers each of the request's keys. A tester had shown that a copy's echo of one date, which was heard for its source, also excused the client's own later write of the target. `TestAnEchoExcusesOnlyTheKeyForWhichItWasRefused` holds that.
 
 My first proof named the time of the refusal. That is a time of the store's clock, and the slow client's own later writes are recorded by its clock, so a proof that was held up undid them. I saw that when a tester found [the same mistake in a Complete](bugs/late-complete-of-a-slow-clock.md), and a tester of this fix showed it with boto3.
 

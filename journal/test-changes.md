@@ -2629,3 +2629,12 @@ Two checks stand against their change: the promise to slow clocks is weaker than
 | (no row; 3872adf7) | `TestAHeavyCommandIsChargedForWhatItCosts` | Confirmed, and needs a row: its 63 pinned a limit that refused bursts which had worked before, and it demands the new 250 as exactly, with the same demands for the entry and the other user. |
 | (no row; 08fcd0b4) | `TestAnOriginWithoutSizesStillTellsAnExportsObjectFromAnEdit` | Confirmed: only the way in which it spells 62376a93's origin changed, and its demands did not. |
 | (no row; 06032911) | `keepsProperties` | Confirmed: it is stricter, since the metadata that must last now has names that look like a digest's. |
+
+## Ages have a field of their own, and three expected failures that needed another step
+
+**State:** awaiting a check.
+
+- `TestAnAgeCountsFromTheGatewaysTimeIfTheBucketsIsFarBehind` and `TestAnUploadIsAbortedOnlyOnceItIsOldByBothClocksOfItsGateway` read the age from `AgesFrom`, since [it has moved](bugs/small-lag-shortens-ages.md) out of `Completed` and the upload's id. Their demands are the same.
+- The pinned commands have `SetBucketIf` as their last, in place of `agedCopy`, which no release has sent. The bytes of all others are the same.
+- The tests of forgotten dates call `DatesSince` with the gap added to the date, in place of `SignedLater`.
+- `TestACopyOfAStoreThatOnlyAnEarlierReleaseHasOpenedPauses` also makes the call that members without notes make, and `TestAGatewayThatStartsDuringALeapDatesNoWriteAhead` has a member that saw the leap begin. Without those, each demanded what nothing in the bucket can tell.

@@ -57,3 +57,41 @@ func TestAWriteThatIsAsLateAsTheBucketsClockIsSlowIsModifiedSinceADownloadInBetw
 		must(t, err)
 	}
 }
+
+func TestAGatewayThatStartsInALeapOfTheBucketsClockLearnsOfIt(t *testing.T) {
+	t.Parallel()
+	const leap = 14 * time.Minute
+	s := newSite(t)
+	s.startBucket("mayfly")
+	var ahead atomic.Int64
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme = "http"
+			r.Out.URL.Host = s.ip + ":9200"
+		},
+		ModifyResponse: func(answer *http.Response) error {
+			answer.Header.Set("Date", time.Now().Add(time.Duration(ahead.Load())).UTC().Format(http.TimeFormat))
+			return nil
+		},
+	})
+	t.Cleanup(proxy.Close)
+	throughProxy := func(arguments string) string { return strings.ReplaceAll(arguments, "http://IP:9200", proxy.URL) }
+	s.startScheduler("")
+	for i := range 3 {
+		s.start(2380+i, "mayfly", throughProxy(memberArguments(i)))
+	}
+	s.start(9090, "mayfly", s.gatewayArguments(0))
+	s.awaitGateway(0)
+	s.client(9000).makeBucket(t)
+
+	ahead.Store(int64(leap))
+	s.start(9091, "mayfly", throughProxy(s.gatewayArguments(1)))
+	s.awaitGateway(1)
+	client := s.client(9001)
+	labtest.Eventually(t, patience, func() error { return client.put(t.Context(), "key", []byte("bytes")) })
+	head, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("key")})
+	must(t, err)
+	if dated := time.Until(*head.LastModified); dated > leap/2 {
+		t.Errorf("the object is dated %v ahead", dated)
+	}
+}

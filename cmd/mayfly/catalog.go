@@ -92,7 +92,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	m, err = member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), DiskLimit: int64(c.DiskLimit),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
-		Network: nw, Bucket: bucket, Servers: way.Bucket, Unguarded: opened, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		Network: nw, Bucket: bucket, Servers: way.Bucket, Unguarded: opened, Clock: backing.ClockOf(opened), Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		UsesKMS:  func() bool { return backing.SawKMS(opened) },
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
 		TakeBill: func() bill.Counts { return backing.TakeBill(opened) },

@@ -142,7 +142,7 @@ func (c *fsckCommand) checkCounts(ctx context.Context, s durableStore, found *fi
 		if err != nil {
 			return err
 		}
-		lacking, err := snapshot.Recount(ctx)
+		lacking, err := snapshot.Recount(ctx, catalog.ManyContents)
 		if errors.Is(err, catalog.ErrRecordsLost) {
 			found.Miscounts = []string{err.Error()}
 			return nil

@@ -35,6 +35,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if inCatalog.ID == "" {
 		return nil
 	}
+	g.adoptClock(ctx) // before anything can be dated
 	admit := sync.OnceFunc(func() {
 		g.catalog.Expect(inCatalog.Tag())
 		g.storeTag.Store(inCatalog.Tag())
@@ -72,6 +73,16 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	g.bucket.Pass()
 	go g.lifecycle.Watch(ctx, g.bucket)
 	return g.inquiry().Watch(ctx, inBucket)
+}
+
+// adoptClock learns from a member whether the bucket's clock is amid a leap. Without an answer, the gateway believes the bucket.
+func (g *gateway) adoptClock(ctx context.Context) {
+	const limit = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if memory, err := g.etcd.ClockMemory(ctx); err == nil {
+		g.clock.Adopt(memory)
+	}
 }
 
 func (g *gateway) witnesses() witness.Gateway {

@@ -18,8 +18,21 @@ import (
 // AnyDate is the Rival of a version whose predecessors are unknown.
 func AnyDate() time.Time { return time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC) }
 
-// Written is the time from which v's age counts.
+// Written is when v came to be at its key.
 func (v *Version) Written() time.Time { return cmp.Or(v.Completed, v.Modified) }
+
+// AgesFrom is the time from which lifecycle rules count v's age.
+func (v *Version) AgesFrom() time.Time { return later(v.Written(), v.Born) }
+
+// AgesFrom is the time from which lifecycle rules count u's age.
+func (u *Upload) AgesFrom() time.Time { return later(u.Initiated, u.Born) }
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
 
 // LatestDate is the latest date that v's key may have had so far.
 func (v *Version) LatestDate() time.Time { return cmp.Or(v.Rival, v.Modified) }

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strconv"
 	"strings"
@@ -32,4 +33,19 @@ func (r Rule) ExpireAfterHours() int {
 		return 0
 	}
 	return int(hours)
+}
+
+// NoRules is the name of a bucket's lifecycle rules while it has none.
+const NoRules = "none"
+
+// NameOfRules tells one list of lifecycle rules from every other.
+func NameOfRules(rules []Rule) string {
+	if len(rules) == 0 {
+		return NoRules
+	}
+	hash := sha256.New()
+	for _, r := range rules {
+		fmt.Fprintf(hash, "%q %q ", r.ID, r.Source)
+	}
+	return fmt.Sprintf("%.16x", hash.Sum(nil))
 }

@@ -113,8 +113,7 @@ func TakesEarlyParts(id string) bool {
 	return isOwn && strings.HasSuffix(id, EarlyMark)
 }
 
-// UploadTime returns the time that NewUploadID was given, from which the upload's age counts. It is after Initiated if
-// the bucket's clock was far behind the gateway's.
+// UploadTime returns the time that NewUploadID was given.
 func UploadTime(id string) time.Time {
 	milliseconds, _ := strconv.ParseInt(id[:min(len(id), uploadTimeDigits)], 16, 64)
 	return time.UnixMilli(milliseconds)

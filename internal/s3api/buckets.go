@@ -12,6 +12,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/syntax"
 )
@@ -108,8 +109,13 @@ func (c *ownHandler) deleteBucket() error {
 	return c.reply(http.StatusNoContent)
 }
 
-func (c *ownHandler) setBucket(s object.Settings, status int) error {
-	if err := c.change.SetBucket(c.ctx, c.bucket.BucketRef, s); err != nil {
+func (c *ownHandler) setBucket(s object.Settings, status int) (err error) {
+	if rules := c.header(protocol.IfRulesHeader); rules != "" {
+		err = c.change.SetBucketIf(c.ctx, c.bucket.BucketRef, s, rules)
+	} else {
+		err = c.change.SetBucket(c.ctx, c.bucket.BucketRef, s)
+	}
+	if err != nil {
 		return err
 	}
 	c.buckets.Remove(c.bucketName)

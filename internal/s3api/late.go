@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/syntax"
+	"mayfly/internal/store"
 )
 
 // lateHold is how long a refusal without a stamp is delayed. SDKs repeat a call within milliseconds, and would
@@ -24,27 +25,22 @@ import (
 const lateHold = catalog.ClearlyLater * time.Second
 
 // We do not know a client's read timeout, so a true Date in a ttl could not be told from that of a proxy's own error.
-// botocore's refusal therefore has a stamp as its Date: a day after the year 3000, which counts the second in which the
-// other write was signed. A timeout of under a day leaves that day as it is.
+// botocore's refusal therefore has a stamp as its Date: a day after the year 3000, whose number stands for the writes that the
+// request was late for. A timeout of under a day leaves that day as it is, and no stamp is beyond the year 9999.
 const (
 	firstStamp = 32503680000 // 1 January 3000, in Unix seconds
-	stampDays  = 1 << 21     // so a stamp recurs after 24 days, and none is beyond the year 9999
 	day        = 24 * 60 * 60
-	stampSlack = time.Hour // the other write may have been dated by a gateway whose clock is ahead
 )
 
-func stampOf(date time.Time) time.Time {
-	return time.Unix(firstStamp+date.Unix()%stampDays*day, 0)
-}
+func stampOf(rivals store.Rivals) time.Time { return time.Unix(firstStamp+int64(rivals)*day, 0) }
 
-// dateInStamp is the inverse of stampOf, for a stamp in a ttl. It returns a date no later than stampSlack after arrived.
-func dateInStamp(ttl string, arrived time.Time) (date time.Time, found bool) {
+// rivalsIn is the inverse of stampOf, for a stamp in a ttl. It returns zero for any other text.
+func rivalsIn(ttl string) store.Rivals {
 	echo, err := time.Parse(amzDateLayout, ttl)
 	if err != nil || echo.Unix() < firstStamp {
-		return date, false
+		return 0
 	}
-	latest := arrived.Add(stampSlack).Unix()
-	return time.Unix(latest-(latest-(echo.Unix()-firstStamp)/day)%stampDays, 0), true
+	return store.Rivals((echo.Unix() - firstStamp) / day)
 }
 
 // prepareLateRefusal does nothing unless err refuses a write as late.
@@ -55,8 +51,8 @@ func (c *call) prepareLateRefusal(err error) {
 	gone := c.checkWaiting() // it also reads the rest of the body, so that the connection can be used again
 	c.set(protocol.LateHeader, "1")
 	agent := strings.ToLower(c.r.UserAgent())
-	if date, known := c.change.LateFor(); known && (strings.Contains(agent, "botocore") || strings.HasPrefix(agent, "aws-cli/")) {
-		c.set("Date", syntax.HTTPTime(stampOf(date)))
+	if rivals := c.change.LateFor(); rivals != 0 && (strings.Contains(agent, "botocore") || strings.HasPrefix(agent, "aws-cli/")) {
+		c.set("Date", syntax.HTTPTime(stampOf(rivals)))
 	} else if gone == nil {
 		sleep.For(c.ctx, time.Until(c.start.Add(lateHold)))
 	}

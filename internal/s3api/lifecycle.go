@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/lifecycle"
 	"mayfly/internal/s3api/syntax"
@@ -34,6 +35,7 @@ func (c *ownHandler) getLifecycle() error {
 	if len(all) == 0 {
 		return apierr.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "The lifecycle configuration does not exist")
 	}
+	c.set(protocol.RulesHeader, object.NameOfRules(all))
 	var rules strings.Builder
 	for _, rule := range all {
 		rules.WriteString(lifecycle.Text(rule))

@@ -11,6 +11,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/syntax"
@@ -41,6 +42,7 @@ func (c *ownHandler) parseListing(limitName, after string) (l listing, err error
 		return l, apierr.InvalidArgument("delimiter", auth.Escape(delimiter, ""), "The delimiter is not valid UTF-8")
 	}
 	l.Query = object.Query{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), After: after, Limit: min(l.asked, object.MaxPage), Summary: true}
+	l.Ages = c.header(protocol.AskAgesHeader) != ""
 	return l, nil
 }
 

@@ -37,9 +37,7 @@ func (c *call) newWrite(client store.Client) *store.Write {
 	o.Signed = uint64(signed)
 	w := c.store.NewWrite(client, o, arrived)
 	w.NoteSentAt(time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
-	if date, echoes := dateInStamp(c.sdkField("ttl"), arrived); echoes {
-		w.NoteHeard(date)
-	}
+	w.NoteHeard(rivalsIn(c.sdkField("ttl")))
 	return w
 }
 

@@ -62,7 +62,7 @@ func (c *commit) draft(ctx context.Context, ops []catalog.Op, places ...int) ([]
 	}
 	if !c.sent {
 		c.dated = c.store.now()
-		c.aged = ageFrom(c.dated)
+		c.aged = born(c.dated)
 	}
 	c.fence.Wanted = position
 	c.fence.Origin = c.currentOrigin()

@@ -71,7 +71,7 @@ func (l *lenders) play(step func(*rand.Rand)) {
 func (l *lenders) expectRightCounts() {
 	snapshot, err := l.Catalog.Snapshot(l.t.Context())
 	l.must(err)
-	if lacking, err := snapshot.Recount(l.t.Context()); err != nil || len(lacking.Faults()) > 0 {
+	if lacking, err := snapshot.Recount(l.t.Context(), catalog.ManyContents); err != nil || len(lacking.Faults()) > 0 {
 		l.t.Errorf("a recount finds %q: %v", lacking.Faults(), err)
 	}
 }

@@ -25,7 +25,8 @@ func (w *Write) CreateMarkedUpload(ctx context.Context, b object.BucketRef, u ob
 		return "", err
 	}
 	u.Initiated = w.store.now()
-	u.ID = object.NewUploadID(ageFrom(u.Initiated), newContent(ctx)) + mark
+	u.Born = born(u.Initiated)
+	u.ID = object.NewUploadID(u.Initiated, newContent(ctx)) + mark
 	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
 }
 

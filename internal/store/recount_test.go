@@ -12,7 +12,7 @@ import (
 func (f fixture) recount() catalog.Recount {
 	snapshot, err := f.Catalog.Snapshot(f.t.Context())
 	f.want(err, nil)
-	lacking, err := snapshot.Recount(f.t.Context())
+	lacking, err := snapshot.Recount(f.t.Context(), catalog.ManyContents)
 	f.want(err, nil)
 	return lacking
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,22 +31,18 @@ type Write struct {
 	// bucketRead is set by noteRead, until a commit has used it.
 	bucketRead atomic.Pointer[bucketRead]
 
-	mu     sync.Mutex
-	origin catalog.Origin
-	// sent is the date of the request's signature, or a later time that NoteSentAt gave. Both are in Unix seconds.
-	sent, arrived int64
-	// heard is the date of a write which the request is known to follow, and lateFor that of one for which it was refused.
-	heard, lateFor int64
-	sources        []catalog.Op // ops whose subjects are what it copies
-	dateChecked    bool
+	mu          sync.Mutex
+	origin      catalog.Origin
+	dates       dates
+	sources     []catalog.Op // ops whose subjects are what it copies
+	dateChecked bool
 }
 
 // NewWrite begins a request that arrived at the given time. Its changes fail with object.ErrSuperseded
 // if the log shows, by its origin, that its client has gone on to a later request (catalog/origin.go).
 func (s *Store) NewWrite(client Client, origin catalog.Origin, arrived time.Time) *Write {
-	w := &Write{store: s, client: client, origin: origin, sent: int64(origin.Signed), arrived: arrived.Unix()}
-	w.origin.Signed = min(origin.Signed, uint64(w.arrived))
-	return w
+	d := dates{signer: origin.Signer, signed: int64(origin.Signed), sent: int64(origin.Signed), arrived: arrived.Unix()}
+	return &Write{store: s, client: client, origin: d.recorded(origin, d.signed), dates: d}
 }
 
 // MadeID returns the id of the version that the request has made. It is empty if the log has not told that, as when it
@@ -118,30 +113,6 @@ func (w *Write) commandsFor(ctx context.Context, ops []catalog.Op) (commands []c
 	return commands, snapshot.Head.Number, nil
 }
 
-// NoteSentAt says that the request may well have been sent as late as this, whatever its date.
-func (w *Write) NoteSentAt(sent time.Time) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.sent = max(w.sent, sent.Unix())
-}
-
-// NoteHeard says that the request was sent after its client had been refused for a write with that date (LateFor). It is
-// then late only for a later write of that subject, or a write of another. It is recorded as later itself, or it could be undone by a request that
-// has the same proof and is held up.
-func (w *Write) NoteHeard(date time.Time) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.heard = date.Unix()
-	w.origin.Signed = max(w.origin.Signed, uint64(min(w.heard+1, w.arrived)))
-}
-
-// LateFor returns the date of the write for which the request has been refused as late, if it has been for one subject alone.
-func (w *Write) LateFor() (date time.Time, refused bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return time.Unix(w.lateFor, 0), w.lateFor != 0
-}
-
 // NoteSource says that the request copies a key's bytes, and so must not come after a later write of that.
 func (w *Write) NoteSource(b object.BucketRef, key string) {
 	w.mu.Lock()
@@ -161,39 +132,4 @@ func (w *Write) currentOrigin() catalog.Origin {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.origin
-}
-
-// clearlyLate is a time between signing and arrival, in seconds, that rounded dates and a slight delay cannot explain.
-const clearlyLate = 2 * catalog.ClearlyLater
-
-// checkDate refuses a request that was held up so long that a write which was signed clearly later got here first.
-// If the request is clearlyLate, a write that was signed one second later is enough. A write of the same second never is,
-// since a client may use one date for many calls.
-//
-// Only the first call for a request checks anything. A write with a body calls it before reading the body, so that a
-// slow upload is not refused for writes that happened while it was arriving.
-func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	prompt := w.arrived-w.sent < catalog.ClearlyLater // so nothing before it was signed clearly later
-	if w.dateChecked || prompt || w.origin.Signed == 0 {
-		return nil
-	}
-	w.dateChecked = true
-	ops = slices.DeleteFunc(slices.Concat(ops, w.sources), func(op catalog.Op) bool { return op == nil })
-	gap := uint64(catalog.ClearlyLater)
-	if w.arrived-w.sent >= clearlyLate {
-		gap = 1
-	}
-	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}, gap, ops)
-	switch {
-	case err != nil || later.Date == 0:
-		return err
-	case later.Several: // one date cannot say which of those writes its client has heard of
-		return object.ErrSuperseded
-	case int64(later.Date) <= w.heard:
-		return nil
-	}
-	w.lateFor = int64(later.Date)
-	return object.ErrSuperseded
 }

@@ -94,15 +94,13 @@ func New(cfg Config) *Store {
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
 func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Steady().UnixMilli()).UTC() }
 
-// mostLag is how far the bucket's clock may be behind this machine's before either is taken for wrong.
-const mostLag = time.Minute
-
-// ageFrom returns when the age of something begins that has just been given a date. See catalog/age.go.
-func ageFrom(date time.Time) time.Time {
-	if own := time.UnixMilli(time.Now().UnixMilli()).UTC(); own.Sub(date) > mostLag {
+// born returns this machine's time if a date that has just been given is behind it, and otherwise zero. See catalog/age.go.
+// The bucket tells its time in whole seconds, so a smaller lag shows nothing.
+func born(date time.Time) time.Time {
+	if own := time.UnixMilli(time.Now().UnixMilli()).UTC(); own.Sub(date) > time.Second {
 		return own
 	}
-	return date
+	return time.Time{}
 }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
@@ -155,12 +153,21 @@ func (s *Store) Buckets(ctx context.Context) ([]object.Bucket, error) {
 
 // SetBucket changes a bucket's settings.
 func (w *Write) SetBucket(ctx context.Context, b object.BucketRef, settings object.Settings) error {
+	return w.commit(ctx, w.store.changeOfBucket(ctx, b, settings))
+}
+
+// SetBucketIf is SetBucket, but fails with object.ErrPreconditionFailed unless the bucket's lifecycle rules have that name (object.NameOfRules).
+func (w *Write) SetBucketIf(ctx context.Context, b object.BucketRef, settings object.Settings, rules string) error {
+	return w.commit(ctx, catalog.SetBucketIf{SetBucket: w.store.changeOfBucket(ctx, b, settings), Rules: rules})
+}
+
+func (s *Store) changeOfBucket(ctx context.Context, b object.BucketRef, settings object.Settings) catalog.SetBucket {
 	op := catalog.SetBucket{Bucket: b, Settings: settings}
-	if w.store.catalog.Full(ctx) {
-		now, err := w.store.Bucket(ctx, b.Name)
+	if s.catalog.Full(ctx) {
+		now, err := s.Bucket(ctx, b.Name)
 		op.NoLarger = err == nil && catalog.Fits(settings, object.Settings{ACL: &now.ACL, Tags: &now.Tags, Lifecycle: &now.Lifecycle, CORS: &now.CORS})
 	}
-	return w.commit(ctx, op)
+	return op
 }
 
 // DeleteBucket removes a bucket that has no objects. As on S3, open uploads do not

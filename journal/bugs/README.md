@@ -26,7 +26,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [PUTs of one linked key were refused in a crowd, and beside a direct writer](crowd-on-one-linked-key-is-refused.md)
 - [The time of a download hid an overwrite of that second](download-time-hides-a-write-of-its-second.md)
 - [Batches that had been given up kept the leader's queue full](given-up-batches-fill-the-queue.md)
-- [A write that a proxy held up can undo a later call, if its client's clock is ahead](held-write-of-a-fast-clock.md)
+- [A write that a proxy held up could undo a later call, if its client's clock was ahead](held-write-of-a-fast-clock.md)
 - [A Complete that was held up undid a later call, if its client's clock was behind](late-complete-of-a-slow-clock.md)
 - [A linked bucket refused three writes for the way in which the gateway sent them](linked-bucket-refuses-what-the-gateway-sends.md)
 - [An overwrite broke a linked download in five ways, and a short outage a warm one](linked-download-is-secured-in-many-ways.md)
@@ -38,6 +38,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After a restore, the date of a lost version passed for the restored one](lost-versions-date-passes-after-a-restore.md)
 - [A mount's write undid a tagging in a link, and put an encrypted file's bytes into the log](new-bytes-lose-tags-or-encryption.md)
 - [Writes were acknowledged beyond an entry that only a copy of the bucket had](only-the-gateway-searched-for-gaps.md)
+- [A store that 62376a93 had salvaged, or a backup of one, could lose the source of an open copy](old-salvage-leaves-copies-uncounted.md)
 - [A mount's open files shut every task out of its agent](open-files-shut-an-agent.md)
 - [Objects under the bucket's default KMS key were kept on agents' disks](default-kms-key-on-agents-disks.md)
 - [A read that failed looked like the end of a mounted file](a-failed-read-ended-a-mounted-file.md)
@@ -233,6 +234,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Reports and bills counted the wrong things, and kept strangers' names](reports-count-the-wrong-things.md)
 - [A gateway that was started just after a salvage became ready, and then answered 503](salvage-ends-before-the-members-notice.md)
 - [A bucket's clock that was behind when a gateway started had fresh objects expired](slow-bucket-clock-expires-fresh-objects.md)
+- [boto3 with a slow clock failed every attempt at a call that named two contested keys](slow-clock-fails-on-two-keys.md)
 - [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
 - [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)
@@ -412,6 +414,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [`s3cmd cp`, `mv` and `sync` out of a linked bucket reported a failure](s3cmd-copy-from-a-link-fails.md)
 - [Slow uploads were dropped, and idle connections shut a gateway](slow-uploads-and-idle-connections.md)
 - [Slow readers shut everybody out of linked buckets](slow-readers-take-all-places-of-links.md)
+- [A bucket's clock that was under a minute behind shortened ages, and a fast gateway made true dates doubtful](small-lag-shortens-ages.md)
 - [A test of linked writes failed by chance](stand-in-judges-a-links-dates.md)
 - [A modest writer gets SlowDown beside a flood](modest-writer-refused-beside-a-flood.md)
 - [After a move to a bucket that encrypts otherwise, objects claimed their old encryption](move-keeps-a-claim-of-encryption.md)
@@ -678,9 +681,9 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup could copy rotten bytes, if its server repeated a checksum that it had stored](backup-trusts-a-stored-checksum.md)
 - [An export replaced an object of an earlier release that somebody had moved](export-replaces-an-earlier-releases-moved-object.md)
 - [A successor without early parts listed an upload short](plain-successor-lists-short.md)
-- [If a gateway starts while the bucket's clock is minutes ahead, `aws s3 sync` can skip an edit](start-in-a-leap-hides-edits.md)
-- [Two `mayfly expire` commands at once can lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
-- [`mayfly expire` previews an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)
+- [If a gateway started while the bucket's clock was minutes ahead, `aws s3 sync` could skip an edit](start-in-a-leap-hides-edits.md)
+- [Two `mayfly expire` commands at once could lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
+- [`mayfly expire` previewed an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)
 - [Putting a removed entry back into the users file revives the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
 - [The admin port did not limit guesses at its password](logins-are-not-rate-limited.md)
 - [A host could join a gateway under another host's id](host-joins-under-anothers-id.md)
@@ -711,7 +714,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway whose large segments hang, while small ones are stored, stays ready](gateway-whose-large-segments-hang-stays.md)
 - [A gateway's death can fail the close of a new file in a linked bucket](linked-creation-is-not-repeated.md)
 - [After a linked rename whose answer had no id, an open file's close gets ESTALE](linked-rename-loses-its-version.md)
-- [Lifecycle rules run on a plain copy of a store whose catalog this release has never rebuilt](copy-of-an-upgraded-store-runs-its-rules.md)
+- [Lifecycle rules ran on a plain copy of a store whose catalog this release had never rebuilt](copy-of-an-upgraded-store-runs-its-rules.md)
 - [One user's many expiring keys can fill the leader's queue](scoped-keys-fill-the-leaders-queue.md)
 - [A gateway whose listings alone fail keeps the upkeep](upkeep-stays-without-listings.md)
 - [A leader whose links to the other members lose large packets stops all writes](leader-that-loses-large-packets-stays.md)

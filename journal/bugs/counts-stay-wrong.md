@@ -21,4 +21,4 @@ An object whose bytes such a bug has taken was already named, by its missing seg
 The random test of loans recounts after each step, beside the other clients, and must find nothing.
 
 **Cost.** `fsck` scans the catalog twice more. The wire has two more kinds of op, which a leader of 62376a93 refuses. Until the operator runs the repair, a copy that is not counted can still lose its bytes.
-A tester showed that an earlier backup brings such a count back, so the steps of a restore include the repair. A rebuild could recount an opened backup, but would then have to read all of its catalog before it serves.
+A tester showed that an earlier backup brings such a count back, so [the collector now recounts such stores](old-salvage-leaves-copies-uncounted.md).

@@ -1,13 +1,22 @@
-# A write that a proxy held up can undo a later call, if its client's clock is ahead
+# A write that a proxy held up could undo a later call, if its client's clock was ahead
 
-**State:** open. **Found by:** a tester of the core.
+**State:** fixed, but for a delay that equals the clock's lead. **Found by:** a tester of the core.
 
-**How it shows.** With a clock 60 s ahead, a PUT that a proxy held for 10 s revived a key that the same client had deleted meanwhile. The attempt had no later attempt in the log, and its socket stayed open.
+**How it showed.** With a clock 60 s ahead, a PUT that a proxy held for 10 s revived a key that the same client had deleted meanwhile. The attempt had no later attempt in the log, and its socket stayed open.
 
-**Cause.** A write's date is recorded as no later than its arrival, so that a fast clock holds up nobody. And a request that does not look late is compared with nothing.
+**Cause.** A write's date was recorded as no later than its arrival, so that a fast clock would hold up nobody. And a request that did not look late was compared with nothing.
 
-**What cannot be fixed.** A request that is held for as long as its clock's lead is byte for byte a prompt one from a right clock. To refuse it, one fast clock would have to get all right ones refused for up to 15 minutes.
+**Fix.** A request that arrives 2 s or more before its date is recorded with that whole date, under a second name for its signer. Every request that is not prompt, whether early or late, is compared with both names.
+A prompt one is still compared with nothing, so no wrong clock holds up a right one. The leader needs no change, and may be of 62376a93.
 
-**Left to try.** A request that still looks early when it arrives could be compared with the uncapped dates of other such requests. Those need a second place in the table of dates. That takes a second date in each command's origin, which changes the log's format, or a second commit for each write of a fast clock. Neither was built.
+| option that lost | why |
+| --- | --- |
+| a second date in each command, or a second commit | The first changes the commands' format, and the second costs a trip. One date is enough, since the later of the two refuses all that the earlier would. |
+| whole dates under the one name | A date in the future hides the prompt writes that follow it. An echo that was held up would then have undone those. |
 
-**Test.** `TestAHeldWriteOfAFastClockUndoesNoLaterCallOfThatClock` in `internal/s3api` is expected to fail.
+**What cannot be fixed.** A request that is held for as long as its clock's lead, give or take 2 s, is byte for byte a prompt one from a right clock. To refuse it, one fast clock would have to get all right ones refused for up to 15 minutes.
+
+**Cost.** A write by a fast clock reads the catalog once more. After it, a wrong clock that is less far ahead is refused that key, with the same access key, until it has passed that date or echoes the refusal.
+A gateway of 62376a93 does not look under the second name. So during the upgrade, a write that is held up on its way to an old gateway is not compared with a fast clock's write through a new one.
+
+**Tests.** `TestAHeldWriteOfAFastClockUndoesNoLaterCallOfThatClock` and `TestAnEchoOfAFastClocksWritePassesItAndNoLaterOne` in `internal/s3api` fail without the fix.

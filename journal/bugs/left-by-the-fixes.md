@@ -4,8 +4,6 @@
 
 | bug | found by | cause |
 | --- | --- | --- |
-| An old salvage's counts stay wrong until a repair | a tester of the fix, on the real programs | Nothing recounts at an upgrade, or when a backup is opened. A count that disagrees with its holders should stop the collector. |
-| A bucket's clock that is under a minute behind shortens ages | the fix's author, by reading | The fix for slow clocks leaves so small a difference alone. |
 | A linked close undoes a grant, or an identical write | the fix's author, by reading | A linked version's id has neither its grants nor anything finer than a second. |
 | A hang-up still raises `requests-failing` | the testers' reproduction, once, at ef360826 beside six other clusters; it had held after its fix | Not traced. |
 | A file and a folder of one name | the mount's author, by reading | The two are different keys, and no call names both. |
@@ -14,6 +12,4 @@
 | Slow readers by `partNumber` take a link's places | a tester of the fix, on the real programs | It is the cause that was fixed for ranges, by another way. |
 | Four seconds of 500 break a linked download | the same | A link is given 3 s of refusals. 62376a93 does it too. |
 | A delete of an SSE-C object with a size gets 503 | the same; a regression | The check beside the ETag sends a HEAD, which such an object refuses. |
-| A slow clock fails on two keys | a tester of the fix, on the real programs; a regression | An echo now excuses only the one key for which it was refused, which closed a loss. |
-| A fast gateway's write gets 501 for a true date | a tester of the fix, on the real programs; a regression | An age now begins at the later of two clocks, and dates are judged by that time too. |
 | `"to"` in a shared config file; no warning for a link's unknown user | testers of 62376a93 | `backup` and `usage` have flags of one name. Nothing compares the two files. |

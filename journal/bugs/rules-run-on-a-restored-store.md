@@ -12,7 +12,7 @@
 The dates of the epoch records themselves change when a KMS key is replaced. Nothing ever replaces the guard.
 
 **What no fix can reach.** A snapshot of a disk, or a sync back into the same bucket, keeps the name and that date. With the members' disks gone too, the result is byte for byte a store that stopped at that moment.
-So the guides require `mayfly restore`. A store that only earlier releases have opened has no such record yet, and a rolling upgrade opens no epoch. Adding the site to the running epoch's record would close that, and was not built.
+So the guides require `mayfly restore`. A store that only earlier releases have opened has no such record yet, and a rolling upgrade opens no epoch. [A later fix](copy-of-an-upgraded-store-runs-its-rules.md) closed that.
 
 **Cost.** A store that has lifecycle rules makes two listings in 20 s, and two a second while it expires objects. Each rebuild takes two more trips. A store that is moved to another bucket or server has its rules paused.
 

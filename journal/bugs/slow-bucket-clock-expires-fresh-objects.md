@@ -18,4 +18,4 @@
 **Tests.** `TestAnAgeCountsFromTheGatewaysTimeIfTheBucketsIsFarBehind` in `internal/store`, and `TestAnUploadIsAbortedOnlyOnceItIsOldByBothClocksOfItsGateway` in `gc`. Both fail without the fix.
 
 **Cost.** What a gateway writes while its own clock is over a minute fast expires late by as much. Its uploads of one key may be listed out of order, and a leader of 62376a93 refuses its copies.
-A bucket's clock that is behind by under a minute can still bring an expiry forward by that much. Objects that 62376a93 has dated wrongly are not mended.
+[A later fix](small-lag-shortens-ages.md) moved that time to a field of its own, and ended the threshold and those costs. Objects that 62376a93 has dated wrongly are not mended.

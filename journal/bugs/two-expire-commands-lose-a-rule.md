@@ -1,11 +1,14 @@
-# Two `mayfly expire` commands at once can lose or bring back a rule of one bucket
+# Two `mayfly expire` commands at once could lose or bring back a rule of one bucket
 
-**State:** open. **Found by:** a tester, by reading the code.
+**State:** fixed. **Found by:** a tester, by reading the code.
 
-**How it shows.** Both exit with 0.
+**How it showed.** Both exited with 0.
 
-**Cause.** The command reads all the rules and writes them back, and S3's call for that has no condition.
+**Cause.** The command read all the rules and wrote them back, and S3's call for that has no condition.
 
-**A way to a fix.** Let the write name the bucket's stamp, and repeat on a mismatch. `SetBucket` has no such field, and nodes of one format must agree on their commands, so this belongs to the next format.
+**Fix.** A gateway names the rules that it sends by their hash, and the command's write is conditional on that name. The leader judges it, and at a mismatch the command reads again.
+The bucket's stamp would have done too, but it also changes with tags and ACLs, and a bucket without rules answers with an error that has no room for it.
 
-**Expected to fail:** `TestTwoCommandsAtOnceEachSetTheirRule`.
+**Cost.** The wire has one more kind of op, which a leader of 62376a93 refuses. So through a new gateway, the command fails until the members are new. A gateway of 62376a93 ignores the condition.
+
+**Test.** `TestTwoCommandsAtOnceEachSetTheirRule` in `internal/s3api` fails without the fix.

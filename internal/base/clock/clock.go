@@ -145,3 +145,36 @@ func (c *Clock) settle(now time.Time) {
 		c.steady, c.departed = c.believed, time.Time{}
 	}
 }
+
+// Memory is what a clock knows of the bucket's from before a leap. One that has just started has none, and must be told.
+type Memory struct {
+	Steady time.Time     // zero if the bucket has never answered
+	Leap   time.Duration // for how long the bucket's clock has been away from that
+}
+
+// Memory is for another process's Adopt. It has nothing of this machine's own time.
+func (c *Clock) Memory() (m Memory) {
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.departed.IsZero() {
+		m.Leap = now.Sub(c.departed)
+	}
+	m.Steady = c.steady.at(now)
+	return m
+}
+
+// Adopt makes the clock judge the bucket's answers as if it had been running beside the one that has just given m.
+func (c *Clock) Adopt(m Memory) {
+	if m.Steady.IsZero() {
+		return
+	}
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.steady = reading{m.Steady, now}
+	c.departed = now.Add(-m.Leap)
+	if !c.believed.heard.IsZero() {
+		c.settle(now)
+	}
+}

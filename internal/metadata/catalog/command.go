@@ -54,7 +54,7 @@ type scope struct {
 }
 
 // opKinds numbers the ops on the wire. Nodes of one format must agree on them, so a new kind needs a new format.
-// The last three are an exception. Only a repair or a wrong clock calls for them, and a leader that lacks them refuses the request.
+// The last three are an exception. Only a repair or `mayfly expire` calls for them, and a leader that lacks them refuses the request.
 var opKinds = [...]Op{
 	CreateBucket{}, SetBucket{}, DeleteBucket{},
 	Put{}, Copy{}, SetObject{}, Delete{},
@@ -64,7 +64,7 @@ var opKinds = [...]Op{
 	Claim{}, Withdraw{}, Recall{},
 	SetQuota{}, TryQuota{},
 	Rename{}, BorrowParts{}, EndLoan{},
-	Recount{}, DropParts{}, agedCopy{},
+	Recount{}, DropParts{}, SetBucketIf{},
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.

@@ -149,7 +149,7 @@ func (e *Editor) recount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = countCopies(ctx, s, withBlobs, func(copies map[stripe.ContentID]int) error {
+	err = countCopies(ctx, s, withBlobs, ManyContents, func(copies map[stripe.ContentID]int) error {
 		for content, n := range copies {
 			counts = append(counts, Pair{shareKey(content), codec.Encode(n, codec.Number)})
 		}
@@ -166,12 +166,12 @@ func (e *Editor) recount(ctx context.Context) error {
 	return e.write(ctx, counts)
 }
 
-// contentsAtOnce is how many content ids countCopies holds at a time, which takes 256 MiB.
-const contentsAtOnce = 16 << 20
+// ManyContents is how many content ids a count of copies holds at a time in a command's own process. They take 256 MiB.
+const ManyContents = 16 << 20
 
 // countCopies visits, for each content that has several versions or loans, their number beyond the first. It scans the
 // versions, of which there are about so many, once for each piece of the contents, which bounds its memory.
-func countCopies(ctx context.Context, s *Snapshot, versions int, visit func(piece map[stripe.ContentID]int) error) error {
+func countCopies(ctx context.Context, s *Snapshot, versions, contentsAtOnce int, visit func(piece map[stripe.ContentID]int) error) error {
 	pieces := 1 + versions/contentsAtOnce
 	seed := maphash.MakeSeed()
 	for piece := range uint64(pieces) {

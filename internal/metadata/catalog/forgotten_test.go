@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"slices"
 	"testing"
 
 	"mayfly/internal/metadata/catalog"
@@ -29,9 +30,9 @@ func afterManyChanges(t *testing.T, deleted ...string) func(signed uint64) bool 
 	must(t, err)
 	return func(signed uint64) bool {
 		put := catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}
-		late, err := c.SignedLater(t.Context(), catalog.Origin{Signer: signer, Signed: signed}, catalog.ClearlyLater, []catalog.Op{put})
+		dates, err := c.DatesSince(t.Context(), catalog.Origin{Signer: signer, Signed: signed + catalog.ClearlyLater}, []catalog.Op{put})
 		must(t, err)
-		return late.Date != 0
+		return slices.Max(dates) != 0
 	}
 }
 
@@ -76,7 +77,7 @@ func TestADateIsNotTakenForNoneOnceAnEarlierLeaderHasTrimmedItsSlotOrItsSpillIsC
 		_, err := c.Apply(t.Context(), head, log.entries)
 		must(t, err)
 		put := catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}
-		if late, err := c.SignedLater(t.Context(), catalog.Origin{Signer: signer, Signed: firstDate - 4}, catalog.ClearlyLater, []catalog.Op{put}); late.Date == 0 || err != nil {
+		if dates, err := c.DatesSince(t.Context(), catalog.Origin{Signer: signer, Signed: firstDate - 2}, []catalog.Op{put}); err != nil || slices.Max(dates) == 0 {
 			t.Errorf("trimmed %v: the PUT passes: %v", trimmed, err)
 		}
 	}

@@ -59,7 +59,7 @@ func everyOp() (commands []Command) {
 	gappy.Parts[len(v.Parts)-1].Number = 700
 	id := object.NewUploadID(at, v.Content)
 	put, deletion, complete := Put{ref, v, when, 8}, Delete{ref, "k", when, 2}, Complete{ref, id, gappy, when}
-	copying := Copy{ref, "to", when, object.Copy{From: ref, FromKey: "from", FromIf: when, Attributes: attributes, ReplaceMetadata: true, ReplaceTags: true}, at, time.Time{}}
+	copying := Copy{ref, "to", when, object.Copy{From: ref, FromKey: "from", FromIf: when, Attributes: attributes, ReplaceMetadata: true, ReplaceTags: true}, at}
 	part := object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0], Inline: []byte("y"), SourceStamp: 9}
 	part.Copied = object.CopiedRange{Key: 1 << 63, Version: 5, FromStart: true, MayCut: true}
 	part.Borrowed = true
@@ -80,7 +80,7 @@ func everyOp() (commands []Command) {
 		Rename{ref, object.Rename{From: "from", To: "to", FromIf: when, ToIf: when, Token: object.ClientToken{Name: 1 << 63, Request: 5}}, at},
 		BorrowParts{ref, "k", id, []object.Part{part}, Lender{ref, "from", v.Content}}, EndLoan{ref, "k", id},
 		Recount{Head: Amount{1, -2}, Parts: 3, Accounts: []Account{{Holder: Holder{"b", "u"}, Used: Amount{-4, 5}}}, Copies: []stripe.ContentID{v.Content}, Last: "6"},
-		DropParts{v.Content}, agedCopy{Copy{Bucket: ref, Key: "to", Time: at, completed: at.Add(time.Hour)}},
+		DropParts{v.Content}, SetBucketIf{SetBucket{ref, settings, false}, "rules"},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
 		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6,

@@ -332,6 +332,7 @@ func (s *state) settleInDoubt(in *Intent) {
 func placeholderFor(key string, next *object.Version) object.Version {
 	placeholder := object.Placeholder(key, next.Modified)
 	placeholder.Completed = next.Completed
+	placeholder.Born = next.Born
 	placeholder.Rival = next.Rival
 	placeholder.Stamp = next.Stamp
 	return placeholder

@@ -14,12 +14,17 @@ func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) 
 	base := versionKey(b.Name, "")
 	return listing[object.Version]{
 		base:  base,
-		hints: Listing{Groups: Groups{Offset: len(base) + len(q.Prefix), Delimiter: q.Delimiter}, Summaries: q.Summary},
+		hints: Listing{Groups: Groups{Offset: len(base) + len(q.Prefix), Delimiter: q.Delimiter}, Summaries: q.Summary && !q.Ages},
 		from:  base + q.After + "\x00",
 		name:  func(key string) (string, string) { return key, "" },
 		item: func(name string, record []byte) (object.Version, error) {
 			if q.Summary {
 				v, err := codec.Decode(record, summariseVersion)
+				if q.Ages && err == nil {
+					var whole object.Version
+					whole, err = codec.Decode(record, skimVersion)
+					v.Modified = whole.AgesFrom()
+				}
 				v.Key = name
 				return v, err
 			}

@@ -102,6 +102,27 @@ func (o SetBucket) apply(s *state) error {
 	return s.store(BucketRecord(*b))
 }
 
+// SetBucketIf is a SetBucket that is refused with object.ErrPreconditionFailed unless the bucket's lifecycle rules have a name (object.NameOfRules).
+// It is a kind of its own, so that every other SetBucket is one that release 62376a93 can read.
+type SetBucketIf struct {
+	SetBucket
+	Rules string
+}
+
+func (o SetBucketIf) code(c *codec.Coder) Op {
+	o.SetBucket = o.SetBucket.code(c).(SetBucket)
+	c.Text(&o.Rules)
+	return o
+}
+
+func (o SetBucketIf) apply(s *state) error {
+	b := load(s, bucketKey(o.Bucket.Name), codeBucket)
+	if checkBucket(b, o.Bucket) == nil && object.NameOfRules(b.Lifecycle) != o.Rules {
+		return object.ErrPreconditionFailed
+	}
+	return o.SetBucket.apply(s)
+}
+
 func change[T any](field, to *T) {
 	if to != nil {
 		*field = *to

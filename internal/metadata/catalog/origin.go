@@ -8,7 +8,7 @@ package catalog
 //   - An SDK numbers the attempts of a call, and begins one only when it has given up those before.
 //     So once the log has judged an attempt, it refuses the earlier ones.
 //   - A signature has a date. The catalog keeps the latest for each signer and subject, and a gateway
-//     refuses a request that arrives after a write which was signed clearly later (SignedLater).
+//     refuses a request that arrives after a write which was signed clearly later (DatesSince).
 //
 // Both only ever refuse, with an error that makes the client send a new request. So no clock
 // decides what a key holds.
@@ -43,7 +43,7 @@ type Origin struct {
 	Call    uint64
 	Attempt uint64 // at that call, from 1
 	// Signer is a hash of who signed, and Signed is when, in Unix seconds. It is no later than the
-	// request's arrival, so that a client whose clock is fast holds up nobody.
+	// request's arrival, unless the origin is FromAFastClock.
 	Signer uint64
 	Signed uint64
 	// Guest means that only the bucket's ACL allows the request. Its gateway has read that after Wanted.
@@ -190,34 +190,21 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 	return p.rankIn(slots[0]) > o.Attempt, err
 }
 
-// Later describes the writes that a request could undo. The zero value says that there are none.
-type Later struct {
-	Date uint64 // of the latest
-	// Several says that they are writes of more than one subject.
-	Several bool
+// FromAFastClock returns the origin of a request that has arrived clearly before its date. Such dates are kept
+// apart, as if another had signed. They lie in the future, and would hide the writes that follow them by a right clock.
+func (o Origin) FromAFastClock() Origin {
+	o.Signer = ^o.Signer
+	return o
 }
 
-// SignedLater returns the writes that ops could undo, and that the same signer signed at least gap seconds later.
-// A request that is older than all that the catalog remembers could undo some.
-func (c *Catalog) SignedLater(ctx context.Context, o Origin, gap uint64, ops []Op) (Later, error) {
+// DatesSince returns the dates, from o's own on, of the writes that ops could undo and that the same signer has signed. There are two
+// for each subject, with and without FromAFastClock, and 0 stands for none. One that may have been forgotten is given as late as it may be.
+func (c *Catalog) DatesSince(ctx context.Context, o Origin, ops []Op) ([]uint64, error) {
 	var subjects []string
 	for _, op := range ops {
 		subjects = append(subjects, op.scope().undoes...)
 	}
 	slices.Sort(subjects)
-	return c.laterIn(ctx, o.datePlaces(slices.Compact(subjects)), o.Signed+gap)
-}
-
-// laterIn halves the places until it has found two that have a date from the given one on, or the only one.
-func (c *Catalog) laterIn(ctx context.Context, places []place, from uint64) (Later, error) {
-	date, err := c.latestDateFrom(ctx, places, from)
-	if date == 0 || err != nil || len(places) == 1 {
-		return Later{Date: date}, err
-	}
-	left, err := c.laterIn(ctx, places[:len(places)/2], from)
-	if left.Several || err != nil {
-		return Later{date, true}, err
-	}
-	right, err := c.laterIn(ctx, places[len(places)/2:], from)
-	return Later{max(date, left.Date, right.Date), right.Several || left.Date != 0 && right.Date != 0}, err
+	subjects = slices.Compact(subjects)
+	return c.datesFrom(ctx, append(o.datePlaces(subjects), o.FromAFastClock().datePlaces(subjects)...), o.Signed)
 }

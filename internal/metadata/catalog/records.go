@@ -134,7 +134,7 @@ func codeClass(c *codec.Coder, a *object.Attributes) {
 
 // codeUnlisted codes the attributes that a listing does not show.
 func codeUnlisted(c *codec.Coder, a *object.Attributes) {
-	c.Table(&a.Headers)
+	codeHeaders(c, a)
 	c.Table(&a.Metadata)
 	c.Table(&a.Tags)
 	c.Text(&a.ACL)

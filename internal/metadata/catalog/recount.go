@@ -1,10 +1,11 @@
 package catalog
 
 // The totals, the accounts and the counts of copies follow from the records, and are wrong only after a bug. A copy that
-// is not counted loses its bytes with its source. Two callers mend them:
+// is not counted loses its bytes with its source. Three callers mend them:
 //
 //   - A rebuild, for a checkpoint of level 0, which may hold writes that were resolved and never settled (nameless.go).
 //   - `mayfly fsck --repair`, beside live traffic. Release 62376a93 could miscount after a salvage, or a hostile Abort.
+//   - The collector, before it first deletes from a store that may have been salvaged (gc/counts.go).
 
 import (
 	"context"
@@ -152,7 +153,7 @@ func (c *Catalog) MendCounts(ctx context.Context, at Head) (Recount, []byte, err
 	if snapshot.Head != at {
 		return Recount{}, nil, ErrConflict
 	}
-	lacking, err := snapshot.Recount(ctx)
+	lacking, err := snapshot.Recount(ctx, ManyContents)
 	if errors.Is(err, ErrRecordsLost) {
 		err = nil // the collector reports that
 	}
@@ -197,8 +198,8 @@ func (s *Snapshot) releasesInUse(ctx context.Context) (spared []Release, _ error
 	return spared, err
 }
 
-// Recount compares the counts with the records. That takes a few scans of all.
-func (s *Snapshot) Recount(ctx context.Context) (Recount, error) {
+// Recount compares the counts with the records. That takes a few scans of all, and one more for every contentsAtOnce objects.
+func (s *Snapshot) Recount(ctx context.Context, contentsAtOnce int) (Recount, error) {
 	counted, err := s.Accounts(ctx)
 	if err != nil {
 		return Recount{}, err
@@ -225,7 +226,7 @@ func (s *Snapshot) Recount(ctx context.Context) (Recount, error) {
 	}
 	r.Accounts = lacking.sorted()
 	r.Strays = slices.Collect(maps.Keys(strays))
-	r.Copies, err = s.uncountedCopies(ctx, unsettled)
+	r.Copies, err = s.uncountedCopies(ctx, unsettled, contentsAtOnce)
 	r.Accounts = r.Accounts[:min(len(r.Accounts), mostRecounted)]
 	r.Copies = r.Copies[:min(len(r.Copies), mostRecounted)]
 	return r, err
@@ -259,8 +260,8 @@ func (o *Recount) add(p Pair, lacking accounts, strays map[stripe.ContentID]bool
 }
 
 // uncountedCopies leaves a count alone that is too high. That only leaves its bytes to the sweep.
-func (s *Snapshot) uncountedCopies(ctx context.Context, unsettled Unsettled) (uncounted []stripe.ContentID, _ error) {
-	err := countCopies(ctx, s, int(s.Head.Objects), func(copies map[stripe.ContentID]int) error {
+func (s *Snapshot) uncountedCopies(ctx context.Context, unsettled Unsettled, contentsAtOnce int) (uncounted []stripe.ContentID, _ error) {
+	err := countCopies(ctx, s, int(s.Head.Objects), contentsAtOnce, func(copies map[stripe.ContentID]int) error {
 		counted := func(content stripe.ContentID, n int) {
 			if _, inPiece := copies[content]; inPiece {
 				copies[content] -= n

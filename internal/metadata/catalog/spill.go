@@ -54,7 +54,7 @@ func (s *state) noteDate(p place, date uint64) {
 	dates = append(dates, ranked{p.name, date})
 	slices.SortStableFunc(dates, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) }) // they do not come in order
 	if len(dates) > slotDepth {
-		s.spill(dates[0], s.clearSpills(date))
+		s.spill(dates[0], s.clearSpills(min(date, dates[slotDepth/2].rank))) // a fast clock's date has not been reached
 		dates = dates[1:]
 	}
 	if len(dates) == slotDepth {
@@ -94,48 +94,55 @@ func (s *state) clearSpills(now uint64) (start uint64) {
 	return start
 }
 
-// latestDateFrom returns 0 unless any of the names may have been noted with that date or a later one. It then returns the
-// latest such date that it has found.
-func (c *Catalog) latestDateFrom(ctx context.Context, places []place, date uint64) (found uint64, _ error) {
+// datesFrom returns, for each name, the latest date with which it may have been noted, or 0 if that is before the given one.
+func (c *Catalog) datesFrom(ctx context.Context, places []place, from uint64) ([]uint64, error) {
 	slots, err := c.readSlots(ctx, places)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
+	found := make([]uint64, len(places))
 	var spills []place
+	var spilledFrom []int // the index of each spill's place
 	for i, p := range places {
 		floor, dates := splitFloor(slots[i])
-		found = max(found, floor, p.rankIn(dates))
+		found[i] = max(floor, p.rankIn(dates))
 		latest := p.latestPossibleIn(dates)
-		if latest >= date+spillLife {
-			found = max(found, latest)
-			continue
+		if latest >= from+spillLife {
+			found[i] = max(found[i], latest)
 		}
-		for at := date; at <= latest; at += spillSpan - at%spillSpan {
+		for at := from; at <= latest && found[i] < latest; at += spillSpan - at%spillSpan {
 			spills = append(spills, p.spilledAround(at))
+			spilledFrom = append(spilledFrom, i)
 		}
 	}
-	if found < date && len(spills) > 0 {
-		found, err = c.latestSpill(ctx, spills)
+	spilled, err := c.spilledDates(ctx, spills)
+	for i, date := range spilled {
+		found[spilledFrom[i]] = max(found[spilledFrom[i]], date)
 	}
-	if found < date {
-		return 0, err
+	for i, date := range found {
+		if date < from {
+			found[i] = 0
+		}
 	}
 	return found, err
 }
 
-// latestSpill counts a name that may have been cleared as noted just before the spills that are kept.
-func (c *Catalog) latestSpill(ctx context.Context, spills []place) (found uint64, _ error) {
+// spilledDates counts a name that may have been cleared as noted just before the spills that are kept.
+func (c *Catalog) spilledDates(ctx context.Context, spills []place) (dates []uint64, _ error) {
+	if len(spills) == 0 {
+		return nil, nil
+	}
 	slots, err := c.readSlots(ctx, spills)
 	if err != nil {
-		return 0, err
+		return nil, err
+	}
+	var start uint64
+	_, records, err := c.read(ctx, spillStartKey) // last, so that it covers whatever was cleared before the reads above
+	if err == nil && records[0] != nil {
+		start, err = codec.Decode(records[0], codec.Number[uint64])
 	}
 	for i, p := range spills {
-		found = max(found, p.rankIn(slots[i]))
+		dates = append(dates, max(p.rankIn(slots[i]), max(start, 1)-1))
 	}
-	_, records, err := c.read(ctx, spillStartKey) // last, so that it covers whatever was cleared before the reads above
-	if err != nil || records[0] == nil {
-		return found, err
-	}
-	start, err := codec.Decode(records[0], codec.Number[uint64])
-	return max(found, max(start, 1)-1), err
+	return dates, err
 }

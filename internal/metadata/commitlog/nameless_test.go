@@ -129,7 +129,7 @@ func (s *oldStore) rebuild(c *catalog.Catalog, epoch uint64) (string, error) {
 func recountOf(t *testing.T, c *catalog.Catalog) catalog.Recount {
 	snapshot, err := c.Snapshot(t.Context())
 	must(t, err)
-	r, err := snapshot.Recount(t.Context())
+	r, err := snapshot.Recount(t.Context(), catalog.ManyContents)
 	must(t, err)
 	return r
 }

@@ -76,6 +76,11 @@ func (c *Collector) findRounds(ctx context.Context, found func(round)) error {
 		if releases, err = c.withoutHeld(ctx, releases, c.cfg.Clock.Earlier()); err != nil || len(releases) == 0 {
 			return err
 		}
+		more := len(releases) == releasePage
+		after = releases[len(releases)-1].ID
+		if releases, err = c.withoutNamed(ctx, releases); err != nil {
+			return err
+		}
 		needed, err := c.needed(ctx)
 		if err != nil {
 			return err
@@ -83,10 +88,9 @@ func (c *Collector) findRounds(ctx context.Context, found func(round)) error {
 		for r := range rounds(releases, needed) {
 			found(r)
 		}
-		if len(releases) < releasePage {
+		if !more {
 			break
 		}
-		after = releases[len(releases)-1].ID
 	}
 	return nil
 }
@@ -101,8 +105,12 @@ func (c *Collector) finish(ctx context.Context, r round) error {
 	if err := c.remove(ctx, r.segments, &c.released); err != nil {
 		return err
 	}
+	return c.dequeue(ctx, r.releases)
+}
+
+func (c *Collector) dequeue(ctx context.Context, releases []uint64) error {
 	var ops []catalog.Op
-	for ids := range slices.Chunk(r.releases, object.MaxPage) {
+	for ids := range slices.Chunk(releases, object.MaxPage) {
 		ops = append(ops, catalog.Collected{IDs: ids})
 	}
 	return c.commit(ctx, ops...)

@@ -15,7 +15,7 @@
 //
 // All this trusts the catalog. In case that is wrong, a sweep stops when it has fewer objects than the
 // log has made, or an implausible share of the bucket looks unreferenced: see checkCatalog and spareIfImplausible.
-// What a writer has given up does not count towards that: see condemnAbandoned.
+// What a writer has given up does not count towards that: see condemnAbandoned. Counts that may be wrong are checked first: see counts.go.
 package gc
 
 import (
@@ -117,6 +117,7 @@ type Collector struct {
 	expiries    map[ruleSet]expiry // the last of each large bucket
 	pause       pauseWatch
 	reservation reservation
+	trust       trust
 	holes       holes
 	standstill  standstill
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded

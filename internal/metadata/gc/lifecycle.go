@@ -34,13 +34,13 @@ func (c calendar) hoursPassed(t time.Time, hours int) bool {
 func (c calendar) expires(rules []object.Rule, v object.Version) bool {
 	return slices.ContainsFunc(rules, func(r object.Rule) bool {
 		dated := !r.ExpireOn.IsZero() && !c.now.Before(r.ExpireOn)
-		return r.Selects(v) && (dated || c.passed(v.Written(), r.ExpireAfterDays) || c.hoursPassed(v.Written(), r.ExpireAfterHours()))
+		return r.Selects(v) && (dated || c.passed(v.AgesFrom(), r.ExpireAfterDays) || c.hoursPassed(v.AgesFrom(), r.ExpireAfterHours()))
 	})
 }
 
 func (c calendar) aborts(rules []object.Rule, u object.Upload) bool {
 	return slices.ContainsFunc(rules, func(r object.Rule) bool {
-		return r.Aborts(u) && c.passed(u.Initiated, r.AbortAfterDays) && c.passed(object.UploadTime(u.ID), r.AbortAfterDays)
+		return r.Aborts(u) && c.passed(u.AgesFrom(), r.AbortAfterDays)
 	})
 }
 

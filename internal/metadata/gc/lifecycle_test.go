@@ -246,7 +246,7 @@ func TestAScanOfManyUploadsRestsUntilSomeCanFallDue(t *testing.T) {
 
 func TestAnUploadIsAbortedOnlyOnceItIsOldByBothClocksOfItsGateway(t *testing.T) {
 	began, rules := time.Date(2014, 1, 15, 10, 30, 0, 0, time.UTC), []object.Rule{{AbortAfterDays: 3}}
-	u := object.Upload{ID: object.NewUploadID(began, stripe.NewContentID()), Initiated: began.AddDate(0, 0, -40)}
+	u := object.Upload{Attributes: object.Attributes{Born: began}, Initiated: began.AddDate(0, 0, -40)}
 	for days, want := range map[int]bool{1: false, 4: true} {
 		if (calendar{began.AddDate(0, 0, days), 24 * time.Hour}).aborts(rules, u) != want {
 			t.Errorf("after %d days it is judged otherwise", days)

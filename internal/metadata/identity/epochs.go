@@ -235,11 +235,16 @@ func Challenge(ctx context.Context, bucket backing.Bucket) (key string, err erro
 }
 
 func create(ctx context.Context, bucket backing.Bucket, key string, record any) error {
-	body, err := json.Marshal(record)
+	body, err := encodeRecord(record)
 	if err != nil {
 		return err
 	}
-	return bucket.Create(ctx, key, sealed(bytes.TrimSuffix(body, []byte("}"))))
+	return bucket.Create(ctx, key, body)
+}
+
+func encodeRecord(record any) ([]byte, error) {
+	body, err := json.Marshal(record)
+	return sealed(bytes.TrimSuffix(body, []byte("}"))), err
 }
 
 // sealed ends an epoch record with a field that holds the checksum of all before it. Later formats must do so too.

@@ -1,14 +1,12 @@
 package identity_test
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -57,19 +55,38 @@ func TestTheFirstOpeningOfAPlainCopyPausesTheLifecycleRules(t *testing.T) {
 	})
 }
 
+// openedByAnEarlierRelease returns a store whose last epoch, which is the first, has recorded no site.
+func openedByAnEarlierRelease(t *testing.T) backing.Bucket {
+	bucket := backingtest.New()
+	openNext(t, bucket, "b")
+	epochs, err := identity.ReadEpochs(t.Context(), bucket)
+	must(t, err)
+	record, err := bucket.Get(t.Context(), epochs.LastKey())
+	must(t, err)
+	must(t, bucket.Put(t.Context(), epochs.LastKey()+".opened", backing.AnyEncryption, record))
+	return bucket
+}
+
 func TestACopyOfAStoreThatOnlyAnEarlierReleaseHasOpenedPauses(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
-		bucket := backingtest.New()
-		openNext(t, bucket, "b")
-		epochs, err := identity.ReadEpochs(t.Context(), bucket)
-		must(t, err)
-		record, err := bucket.Get(t.Context(), epochs.LastKey())
-		must(t, err)
-		must(t, bucket.Put(t.Context(), epochs.LastKey()+".opened", backing.AnyEncryption, record)) // as that release wrote it
+		bucket := openedByAnEarlierRelease(t)
+		must(t, identity.PauseIfSiteUnknown(t.Context(), bucket, 2))
 		if openNext(t, bucket, "replica") == 0 {
-			failure = errors.New("the copy has no pause")
+			t.Error("the copy has no pause")
 		}
 	})
-	knownissue.Expect(t, "bugs/copy-of-an-upgraded-store-runs-its-rules.md", failure)
+}
+
+func TestARollingUpgradeTellsAStoreFromItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, want := range map[string]int{"b": 0, "replica": 1} {
+			bucket := openedByAnEarlierRelease(t)
+			must(t, identity.RecordSite(t.Context(), bucket, "b", 1))
+			must(t, identity.RecordSite(t.Context(), bucket, name, 1)) // a later leader changes nothing
+			must(t, identity.PauseIfSiteUnknown(t.Context(), bucket, 2))
+			if got := openNext(t, bucket, name); got != want {
+				t.Errorf("bucket %q has %d pauses, want %d", name, got, want)
+			}
+		}
+	})
 }

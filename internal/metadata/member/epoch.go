@@ -196,6 +196,11 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	if err := identity.NoteServers(ctx, l.member.bucket(), len(backing.Servers(cfg.Servers))); err != nil {
 		return err
 	}
+	if len(l.member.notesWith(l.member.notebook.Note())) == 0 {
+		if err := identity.PauseIfSiteUnknown(ctx, l.member.bucket(), l.epoch); err != nil {
+			return err
+		}
+	}
 	record, err := identity.MarkOpened(ctx, l.member.bucket(), cfg.Store.Bucket, l.epoch)
 	if err != nil {
 		return err
@@ -207,6 +212,12 @@ func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
 	}
 	l.member.store.Store(&store) // learnStore may yet have to find a new store's id, and may lose the bucket first
 	return nil
+}
+
+// recordSite lets a later catalog tell this bucket from a copy. A member calls it when it first leads a catalog that serves.
+func (l *incarnation) recordSite(ctx context.Context) {
+	for identity.RecordSite(ctx, l.member.bucket(), l.member.cfg.Store.Bucket, l.epoch) != nil && sleep.For(ctx, watchEvery) {
+	}
 }
 
 // standInForLocks holds back the changes of linked keys if an earlier catalog has served, whose locks are lost.

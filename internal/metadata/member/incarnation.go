@@ -131,6 +131,9 @@ func (l *incarnation) run(ctx context.Context) error {
 		memberclient.HandleCommits(s.rpc, appender.Commit)
 	}
 	memberclient.HandleWitness(s.rpc, l.member.witnessForGateway)
+	if l.member.cfg.Clock != nil {
+		memberclient.HandleClock(s.rpc, l.member.cfg.Clock)
+	}
 	go s.rpc.Serve(s.clients) // returns only once stopped
 	l.server.Store(s)
 	defer l.server.Store(nil)
@@ -298,6 +301,7 @@ func (l *incarnation) rebuild(ctx context.Context, s *server) {
 		cancel()
 		if err == nil {
 			l.logger.Info("the catalog is in step with the bucket", "took", time.Since(began))
+			l.recordSite(ctx)
 			return
 		}
 		if errors.Is(err, catalog.ErrLaterLevel) { // which no waiting mends

@@ -40,6 +40,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/bill"
+	"mayfly/internal/base/clock"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
@@ -80,6 +81,8 @@ type Config struct {
 	Servers backing.Bucket
 	// Unguarded is Servers without its guard, if it has one.
 	Unguarded backing.Bucket
+	// Clock, if set, follows the bucket's answers. A gateway that starts asks what it has seen.
+	Clock *clock.Clock
 	// UsesKMS is backing.SawKMS for the bucket. Nil means that it uses none.
 	UsesKMS func() bool
 	// Direct says that the bucket is reached at S3 itself. See identity/direct.go.

@@ -228,10 +228,10 @@ func (w ruleXML) applyActions(r *object.Rule) (err error) {
 // Expiry returns when a rule would expire v: when its hours are up, or as on S3 at the first midnight after its days are.
 func Expiry(rule object.Rule, v object.Version) time.Time {
 	if hours := rule.ExpireAfterHours(); hours > 0 {
-		return v.Written().Add(time.Duration(hours) * time.Hour)
+		return v.AgesFrom().Add(time.Duration(hours) * time.Hour)
 	}
 	if rule.ExpireAfterDays > 0 {
-		return midnightAfter(v.Written(), rule.ExpireAfterDays)
+		return midnightAfter(v.AgesFrom(), rule.ExpireAfterDays)
 	}
 	return rule.ExpireOn
 }
@@ -243,7 +243,7 @@ func midnightAfter(t time.Time, days int) time.Time {
 // Abort returns which rule will abort an upload, and when. The time is zero if none will.
 func Abort(rules []object.Rule, u object.Upload) (id string, soonest time.Time) {
 	for _, rule := range rules {
-		if at := midnightAfter(u.Initiated, rule.AbortAfterDays); rule.Aborts(u) && (soonest.IsZero() || at.Before(soonest)) {
+		if at := midnightAfter(u.AgesFrom(), rule.AbortAfterDays); rule.Aborts(u) && (soonest.IsZero() || at.Before(soonest)) {
 			id = rule.ID
 			soonest = at
 		}

@@ -2,10 +2,13 @@ package memberclient
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"mayfly/internal/base/clock"
 )
 
 // Catalog members answer three calls beside etcd's, on the same port. So
@@ -15,6 +18,8 @@ const (
 	commitMethod   = "Commit"
 	witnessService = "mayfly.v1.Bucket"
 	witnessMethod  = "Witness"
+	clockService   = "mayfly.v1.Clock"
+	clockMethod    = "Memory"
 	recordsService = "mayfly.v1.Catalog"
 	recordsMethod  = "Records"
 )
@@ -41,6 +46,20 @@ func (c *Client) Witness(ctx context.Context, request []byte) ([]byte, error) {
 // HandleWitness makes a member's server answer Client.Witness with handler.
 func HandleWitness(server *grpc.Server, handler Handler) {
 	handle(server, witnessService, witnessMethod, handler)
+}
+
+// ClockMemory asks a member what it has seen of the bucket's clock. One of release 62376a93 refuses.
+func (c *Client) ClockMemory(ctx context.Context) (m clock.Memory, _ error) {
+	reply, err := call(ctx, c.router, clockService, clockMethod, nil)
+	if err == nil {
+		err = json.Unmarshal(reply, &m)
+	}
+	return m, err
+}
+
+// HandleClock makes a member's server answer Client.ClockMemory from its own clock.
+func HandleClock(server *grpc.Server, own *clock.Clock) {
+	handle(server, clockService, clockMethod, func(context.Context, []byte) ([]byte, error) { return json.Marshal(own.Memory()) })
 }
 
 // Records sends a request of package remotekv to the member in use, once.
