@@ -29,6 +29,7 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/member"
 	"mayfly/internal/metadata/member/handover"
 	"mayfly/internal/metadata/member/memberclient"
@@ -77,6 +78,7 @@ func runMember(text string) error {
 	m, err := member.New(member.Config{
 		Name: s.Name, Dir: s.Dir, Members: s.Members, ClientAddress: s.Client, Quota: s.Quota,
 		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(bucket, logger), Servers: bucket,
+		Store: identity.Store{Bucket: "folder"},
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, _ catalog.KV, epoch uint64) error {
 			_, err := etcd.Put(ctx, "rebuilt", fmt.Sprint(epoch))
 			return err
