@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bufio"
+	"encoding/json"
 	"log/slog"
 	"net"
 	"net/url"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/route"
+	"mayfly/internal/protocol"
 )
 
 func TestOnlyALargeDownloadFromAnotherMachineIsPacedToTheLink(t *testing.T) {
@@ -77,4 +79,24 @@ func TestALargeDownloadsBlocksComeInTheOrderOfNeed(t *testing.T) {
 			t.Errorf("they ended after %v", ended)
 		}
 	})
+}
+
+func TestSpilledBlocksAreAskedForNoFasterThanTheLinkCarriesThem(t *testing.T) {
+	const size, count = 900_000, 6 // a tenth of a second each
+	// No client can use this address, so a block leaves the bucket at the moment when it asks.
+	addresses, _ := json.Marshal(protocol.Spill{Length: size, Addresses: []protocol.Address{{URL: "nothing://bucket/segment", Length: size}}})
+	for slack, want := range map[time.Duration]time.Duration{time.Second: 500 * time.Millisecond, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			a, start := newPacedAgent(t), time.Now()
+			var asking sync.WaitGroup
+			for range count {
+				b := &block{Agent: a, ctx: t.Context(), slack: slack, end: size}
+				asking.Go(func() { _ = b.followSpill(&answer{whole: addresses}, true) })
+			}
+			asking.Wait()
+			if took := time.Since(start); took.Round(100*time.Millisecond) != want {
+				t.Errorf("with a slack of %v, the last was asked for after %v, not %v", slack, took, want)
+			}
+		})
+	}
 }

@@ -7,6 +7,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -24,6 +25,9 @@ import (
 // blocks that ask at the same moment.
 const roomForStripes = 4 * protocol.UsualBlock
 
+// longestTurnToAsk leaves most of the time for which a gateway's addresses are good.
+const longestTurnToAsk = protocol.AddressLife / 10
+
 var (
 	errBadSpill      = errors.New("the gateway's addresses do not fit the bytes that were asked for")
 	errUnsafeAddress = errors.New("the bucket's address is on the gateway's own loopback, or lacks the TLS that the gateway has")
@@ -34,7 +38,6 @@ type spilled struct {
 	io.ReadCloser
 	left        int64
 	fromGateway bool // it is a block of its own, which has tried all that there is to try if it fails
-	paced       bool // its reader must wait for this machine's link
 }
 
 // spillOffer returns the protocol.SpillHeader for one who can use that way, or "" if the agent cannot read from the bucket now.
@@ -72,6 +75,9 @@ func (b *block) followSpill(found *answer, insist bool) error {
 		b.leaveBucket(errUnsafeAddress)
 		return nil
 	}
+	if !network.IsLoopback(s.Addresses[0].URL) {
+		b.awaitTurnToAsk(s.Length)
+	}
 	reader, err := b.bucket.Open(b.ctx, s)
 	if errors.Is(err, spill.ErrBusy) && !insist {
 		return err
@@ -82,8 +88,19 @@ func (b *block) followSpill(found *answer, insist bool) error {
 	}
 	b.bucketBackoff.note(false)
 	b.trace.spills++
-	b.spilled = &spilled{ReadCloser: reader, left: s.Length, paced: !network.IsLoopback(s.Addresses[0].URL)}
+	b.spilled = &spilled{ReadCloser: reader, left: s.Length}
 	return nil
+}
+
+// awaitTurnToAsk returns when this machine's link has room for so many more bytes from the bucket. They take their turn before
+// they are asked for, since the bucket sends them whether or not they are read. Packets that overflow the link's queue
+// would wait for the bucket's own timer of 200 ms.
+func (b *block) awaitTurnToAsk(bytes int64) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(b.ctx, longestTurnToAsk)
+	defer cancel()
+	b.inlet.await(ctx, b.slack, cmp.Or(b.due, began.Add(b.slack)), int(bytes))
+	b.trace.link += time.Since(began)
 }
 
 // readSpilled returns how much of p it has filled, which may be nothing. It clears b.spilled once that has ended or failed.
@@ -91,9 +108,6 @@ func (b *block) readSpilled(p []byte, whole bool) (int, error) {
 	p = p[:min(int64(len(p)), b.spilled.left)]
 	if !whole {
 		p = p[:min(len(p), stripe.MaxCell)]
-	}
-	if b.spilled.paced {
-		b.inlet.await(b.ctx, b.slack, cmp.Or(b.due, time.Now().Add(b.slack)), len(p))
 	}
 	n, err := b.spilled.Read(p)
 	b.next += int64(n)

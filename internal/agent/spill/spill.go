@@ -10,11 +10,13 @@ package spill
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +25,7 @@ import (
 
 	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/protocol"
 	"mayfly/internal/stripe"
 )
@@ -39,6 +42,9 @@ const (
 	idleLimit = 15 * time.Second
 	// A read of under smallRead takes a tenth of a block's time.
 	smallRead = 1 << 20
+	// window lets a connection carry the bucket's 90 MB/s over a round trip of 1.4 ms. The 35 connections that then fill a link
+	// of 25 Gbit/s cannot overflow a queue of 2 ms. See journal/past-the-peak.md.
+	window = 128 << 10
 )
 
 var (
@@ -199,7 +205,7 @@ func take(free *net.Buffers, size int) (pieces net.Buffers) {
 
 // get does not rely on the bucket to honour If-Match or Range, but checks what it says that it sends.
 func (r *Reader) get(a protocol.Address) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, a.URL, nil)
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(r.ctx, &httptrace.ClientTrace{GotConn: limitWindow}), http.MethodGet, a.URL, nil)
 	if err != nil {
 		return nil, errors.New("the gateway gave an address that is no URL") // the error would quote its signature
 	}
@@ -215,6 +221,18 @@ func (r *Reader) get(a protocol.Address) (io.ReadCloser, error) {
 		return nil, err
 	}
 	return answer.Body, nil
+}
+
+// limitWindow bounds the bytes that a nearby bucket may have on their way. It is called for each GET, because the kernel can lift the bound.
+func limitWindow(got httptrace.GotConnInfo) {
+	socket := got.Conn
+	if secure, ok := socket.(*tls.Conn); ok {
+		socket = secure.NetConn()
+	}
+	if !network.IsLoopback(socket.RemoteAddr().String()) {
+		network.LimitIncoming(socket)
+		network.LimitWindow(socket, window)
+	}
 }
 
 func check(answer *http.Response, a protocol.Address) error {
