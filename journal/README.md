@@ -161,6 +161,7 @@ Read these in order, and the rest when you need them.
 | [slow-nodes](slow-nodes.md) | How does a node find out that it is slow, without flapping? |
 | [fair-shares](fair-shares.md) | How does a quiet user get past a flood? |
 | [spilled-reads](spilled-reads.md) | How does a read get past a gateway that is full? |
+| [past-the-peak](past-the-peak.md) | What gives way when an overload lasts, and why were some spilled blocks slow? |
 | [full-cores-traced](full-cores-traced.md) | Why did writes stall for seconds on full cores, and on a full link? |
 | [credits](credits.md) | How much does a full gateway let in, and where does the rest wait? |
 | [places](places.md) | Where do requests wait when the cores are full, and what does a refusal cost? |

@@ -100,16 +100,16 @@ func New(cfg Config) *Tier {
 		ReadsAreThrottled: cfg.ReadsAreThrottled, HearsEvictions: cfg.HearsEvictions, Lateness: cfg.Lateness, Twins: cfg.Twins,
 		Written: t.gate.Held, Refill: func(s stripe.Stripe) { t.Placer.Refill(s) },
 	})
+	t.Shedder = limits.NewShedder(t.Shared, t.Reader, t.gate)
 	t.Placer = placing.New(t.Shared, t.Reader, placing.Config{
 		Hub: cfg.Hub, Directory: cfg.Directory, Peers: cfg.Peers, Memory: memory, CacheSize: cacheSize, Backlogged: t.gate.Backlogged, Logger: cfg.Logger,
-		Evicted: cfg.Evicted,
+		Shedder: t.Shedder, Evicted: cfg.Evicted,
 	})
 	t.Writer = writing.New(t.Shared, writing.Config{
 		Bucket: cfg.Bucket, Early: cfg.Early, Directory: cfg.Directory, Gate: t.gate, Key: cfg.Key,
 		Shapes:   writing.Shapes{Full: cfg.Shape, WideParts: cfg.WideParts, Largest: t.most.Reads / 12},
 		MakeRoom: t.Reader.MakeRoom, Keep: t.Placer.Keep,
 	})
-	t.Shedder = limits.NewShedder(t.Shared, t.Reader, t.gate)
 	t.AllowMemory(cfg.MemoryLimit)
 	return t
 }

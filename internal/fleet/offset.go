@@ -22,3 +22,6 @@ func LikelyOffset(s stripe.Stripe) int64 {
 
 // IsTail reports whether a stripe lies so deep in its object that read-ahead hides part of a trip to the bucket.
 func IsTail(s stripe.Stripe) bool { return !s.ID.Linked() && LikelyOffset(s) >= tailFrom }
+
+// MayBeOfSmallFile reports whether a stripe lies in about the first 64 MB of its object, which are eight parts of the usual size.
+func MayBeOfSmallFile(s stripe.Stripe) bool { return s.ID.Part()-1+int(s.ID.Index) < 8 }

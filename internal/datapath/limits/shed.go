@@ -71,6 +71,17 @@ type direction struct {
 
 type userLoad struct {
 	reads, writes overload.Door
+	strain        overload.Strain
+	offeredAt     time.Time // when an agent last offered to read from the bucket
+}
+
+// noteStrain counts waits only while the user has reads that can spill. Otherwise a flood of uploads alone would keep its
+// stripes out of instances, and so would clients without agents, whose reads cross the gateway wherever their bytes are.
+func (u *userLoad) noteStrain(wait time.Duration) {
+	if time.Since(u.offeredAt) > time.Second {
+		wait = 0
+	}
+	u.strain.Note(wait)
 }
 
 // NewShedder returns a shedder, which holds nothing back until WatchLoad runs.
@@ -136,11 +147,45 @@ func (s *Shedder) knock(user string, t overload.Transfer) <-chan bool {
 func (s *Shedder) Spills(user string, large bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if load := s.users[user]; load != nil && load.writes.IsBehind(s.isFull()) { // writes have nowhere else to go
-		return true
+	if load := s.users[user]; load != nil {
+		load.offeredAt = time.Now()
+		if load.writes.IsBehind(s.isFull()) { // writes have nowhere else to go
+			return true
+		}
+		if relieves := s.relievesStrain(user, &load.strain, large); relieves {
+			return true
+		}
 	}
 	passing := int64(max(0, time.Until(s.passedBy).Seconds()) * s.bestRate())
 	return s.spilling.Spills(s.reads.UnderWay(user)+passing, s.prompt(user)+passing, s.bestRate(), large)
+}
+
+// relievesStrain reports whether a read should spill because of a lasting overload. The caller holds s.mu.
+func (s *Shedder) relievesStrain(user string, strain *overload.Strain, large bool) bool {
+	if large {
+		return strain.DrawSpill()
+	}
+	return strain.IsLasting() && s.spilling.BucketIsQuicker(s.prompt(user), s.bestRate())
+}
+
+// Strains reports whether a user has overloaded the gateway for longer than a burst. See overload.Strain.
+func (s *Shedder) Strains(user string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	load := s.users[user]
+	return load != nil && load.strain.IsLasting()
+}
+
+// IsStrained reports whether Strains holds for any user.
+func (s *Shedder) IsStrained() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, load := range s.users {
+		if load.strain.IsLasting() {
+			return true
+		}
+	}
+	return false
 }
 
 // NotePass tells Spills of bytes that go from a linked bucket straight to a client, and so through no stream. They count
@@ -196,6 +241,9 @@ func (s *Shedder) look(now waits, elapsed time.Duration) {
 	if inLine {
 		s.fullness += 0.1
 	}
+	for user, load := range s.users {
+		load.noteStrain(max(now.reads[user], now.writes[user]))
+	}
 	// Memory also runs short when instances or the bucket are slow, and that must fail no read.
 	if s.isFull() {
 		s.reads.AddWaits(now.reads)
@@ -213,7 +261,7 @@ func (s *Shedder) look(now waits, elapsed time.Duration) {
 	for user, load := range s.users {
 		load.reads.Look(s.loadOf(user, &s.reads), now.reads[user])
 		load.writes.Look(s.loadOf(user, &s.writes), now.writes[user])
-		if !s.isFull() && load.reads.IsIdle() && load.writes.IsIdle() {
+		if !s.isFull() && load.reads.IsIdle() && load.writes.IsIdle() && load.strain.IsCalm() {
 			delete(s.users, user)
 		}
 	}

@@ -7,6 +7,8 @@ const (
 	// The bucket takes about largeSpillAt over a block. Small downloads keep the rest of spillAt to themselves.
 	spillAt      = 200 * time.Millisecond
 	largeSpillAt = 150 * time.Millisecond
+	// bucketTakes is about how long the bucket takes over a small download. See journal/past-the-peak.md.
+	bucketTakes = 80 * time.Millisecond
 	// capacityMemory is short, because what is left for reads falls quickly when writes take the cores.
 	capacityMemory = 500 * time.Millisecond
 )
@@ -42,18 +44,24 @@ func (s *Spilling) Note(lateness time.Duration, moved int64, elapsed time.Durati
 // Spills reports whether a read should go to the bucket, if its user has so many bytes under way, of which prompt have no slack.
 // bestRate is the most that the gateway could carry. It bounds a crowd that arrives at one moment, before any read was late.
 func (s *Spilling) Spills(underWay, prompt int64, bestRate float64, large bool) bool {
-	rate := bestRate
-	if large {
-		rate *= 1.5 // a margin, since some of the bytes that are read ahead only wait for their clients
-	}
-	if s.left > 0 {
-		rate = min(rate, s.capacity)
-	}
-	if large {
-		return float64(underWay) > rate*largeSpillAt.Seconds()
+	if large { // with a margin, since some of the bytes that are read ahead only wait for their clients
+		return s.takesOver(largeSpillAt, underWay, 1.5*bestRate)
 	}
 	if s.lateness < Period { // it passes the bytes that have slack, since they are not overdue yet
 		underWay = prompt
 	}
-	return float64(underWay) > rate*spillAt.Seconds()
+	return s.takesOver(spillAt, underWay, bestRate)
+}
+
+// BucketIsQuicker reports whether a small read would end sooner at the bucket than behind so many bytes that have no slack.
+// Spills waits for longer, since a burst soon passes, and the gateway is then idle. Under a Strain it never is.
+func (s *Spilling) BucketIsQuicker(prompt int64, bestRate float64) bool {
+	return s.takesOver(bucketTakes, prompt, bestRate)
+}
+
+func (s *Spilling) takesOver(limit time.Duration, bytes int64, rate float64) bool {
+	if s.left > 0 {
+		rate = min(rate, s.capacity)
+	}
+	return float64(bytes) > rate*limit.Seconds()
 }

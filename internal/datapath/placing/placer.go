@@ -40,6 +40,7 @@ type Config struct {
 	Memory, CacheSize int64
 	// Backlogged reports whether this gateway's uploads are queueing at the bucket.
 	Backlogged func() bool
+	Shedder    *limits.Shedder
 	// Evicted, if set, is told of each stripe that an operator evicts.
 	Evicted func(stripe.ID)
 	Logger  *slog.Logger

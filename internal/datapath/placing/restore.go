@@ -64,6 +64,9 @@ func (p *Placer) withStripe(ctx context.Context, s stripe.Stripe, inTurn bool, u
 // Refill restores a stripe that a reader missed. If it starts at once it shares
 // that reader's fetch, and the bucket is read only once.
 func (p *Placer) Refill(s stripe.Stripe) {
+	if !fleet.MayBeOfSmallFile(s) && p.IsStrained() {
+		return // recovery loads it afterwards
+	}
 	granted := p.refills.TryAcquire(1)
 	if !granted {
 		return // the directory will ask again
@@ -83,3 +86,6 @@ func (p *Placer) Refill(s stripe.Stripe) {
 
 // Backlogged reports whether this gateway's uploads are queueing at the bucket, so that a restore would take from writers.
 func (p *Placer) Backlogged() bool { return p.cfg.Backlogged() }
+
+// IsStrained reports whether the gateway has been overloaded for longer than a burst, so that a restore would take from clients.
+func (p *Placer) IsStrained() bool { return p.cfg.Shedder.IsStrained() }

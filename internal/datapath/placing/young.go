@@ -85,13 +85,26 @@ func (p *Placer) Keep(ctx context.Context, s stripe.Stripe, data stripe.Grid) {
 	}
 	switch y := p.beginYoung(context.WithoutCancel(ctx), whole, fleet.Written); {
 	case y == nil:
-		p.leftToRecovery.Add(1)
-		p.cfg.Directory.Unplaced(s)
+		p.leaveToRecovery(s)
+	case p.givesWay(y):
+		p.endYoung(y)
+		p.leaveToRecovery(s)
 	case here:
 		p.enqueue(y)
 	default:
 		go p.handOver(y, home)
 	}
+}
+
+// givesWay reports whether a stripe should leave the gateway's cores and link to clients. While its user strains the gateway,
+// only small files are worth placing, because the blocks of large ones are spilled to the bucket.
+func (p *Placer) givesWay(y *youngStripe) bool {
+	return !fleet.MayBeOfSmallFile(y.stripe) && p.cfg.Shedder.Strains(fair.UserOf(y.ctx).Name)
+}
+
+func (p *Placer) leaveToRecovery(s stripe.Stripe) {
+	p.leftToRecovery.Add(1)
+	p.cfg.Directory.Unplaced(s)
 }
 
 // beginYoung takes over a stripe. If there is no room, it releases the stripe and returns nil.
@@ -172,6 +185,10 @@ func (p *Placer) promote(y *youngStripe, b batch) {
 		return // it was evicted
 	}
 	if !p.cfg.Hub.Affords(link.Placing) {
+		return
+	}
+	if p.givesWay(y) {
+		p.leaveToRecovery(y.stripe)
 		return
 	}
 	_ = p.distribute(y.ctx, y.stripe, y.whole.Grid(), y.why, b) // the directory has heard of whatever failed

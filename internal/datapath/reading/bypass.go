@@ -18,10 +18,8 @@ import (
 	"context"
 	"time"
 
-	"mayfly/internal/datapath/limits"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/fleet/link"
-	"mayfly/internal/stripe"
 )
 
 // See journal/without-agents.md.
@@ -33,11 +31,6 @@ const (
 	// mostSockets is how many instances a gateway can have sockets to. It leaves most of 20,000 descriptors for clients.
 	mostSockets = 8192
 )
-
-// mayBeOfSmallFile reports whether a stripe lies in about the first 64 MB of its object.
-func mayBeOfSmallFile(s stripe.Stripe) bool {
-	return int64(s.ID.Part()-1+int(s.ID.Index))*limits.UsualPart < promptSize
-}
 
 // declines reports whether to decline a peer's request, and with which answer.
 func (r *Reader) declines(request *piecesRequest) (_ peerAnswer, declined bool) {

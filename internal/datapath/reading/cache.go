@@ -68,7 +68,7 @@ func (c *cache) queueOf(p *piece) *cacheQueue {
 		return &c.tails
 	case p.guest:
 		return &c.guests
-	case mayBeOfSmallFile(p.span.Stripe):
+	case fleet.MayBeOfSmallFile(p.span.Stripe):
 		return &c.starts
 	}
 	return &c.bodies

@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/limits"
+	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
@@ -35,7 +36,7 @@ type Need struct {
 func (r *Reader) Fetch(ctx context.Context, s stripe.Stripe, need Need) (Whole, error) {
 	pieces, err := r.acquire(ctx, s.Whole().Cut(stripe.PieceRows), demand{
 		due: time.Now().Add(need.Slack), peek: true, wait: need.Wait, inTurn: need.InTurn, load: need.Load,
-		writer: need.Writer, mayBypass: need.Writer != "" && !mayBeOfSmallFile(s),
+		writer: need.Writer, mayBypass: need.Writer != "" && !fleet.MayBeOfSmallFile(s),
 	})
 	if pieces == nil {
 		return Whole{}, cmp.Or(err, limits.ErrBusy)

@@ -51,6 +51,8 @@ type Restorer interface {
 	Restore(ctx context.Context, s stripe.Stripe) error
 	// Backlogged reports whether writers are waiting for the bucket.
 	Backlogged() bool
+	// IsStrained reports whether clients have long been waiting for the gateway's cores or link.
+	IsStrained() bool
 }
 
 // Config is what a keeper needs. The caller runs the roster and the server.

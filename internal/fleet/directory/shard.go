@@ -91,10 +91,14 @@ func (s *shard) with(f func(p *pool.Pool, now time.Duration)) {
 func (s *shard) tick() {
 	for {
 		backlogged := s.k.restorer.Backlogged()
+		strained := s.k.restorer.IsStrained()
 		affordable := s.k.cfg.Hub.Affords(link.Repairing)
 		s.with(func(p *pool.Pool, now time.Duration) {
 			if backlogged {
 				p.YieldBucket(now)
+			}
+			if strained {
+				p.YieldGateway(now)
 			}
 			p.HoldRepairs(!affordable)
 			p.Tick(now)

@@ -7,6 +7,7 @@ import (
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
+	"mayfly/internal/stripe"
 )
 
 func TestAnExpectedStripeFindsInstancesReadyUnlessItIsDeletedFirst(t *testing.T) {
@@ -25,5 +26,25 @@ func TestAnExpectedStripeFindsInstancesReadyUnlessItIsDeletedFirst(t *testing.T)
 	}
 	if targets, _ := w.pool.Place(w.now(), deleted, fleet.Written, true); len(targets) > 0 {
 		t.Errorf("the deleted stripe got %d targets", len(targets))
+	}
+}
+
+func TestRecoveryLoadsTheLaterStripesOfAnObjectOnlyOnceItsGatewayHasRoom(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 64, InstanceMemory: 256 << 20}, 10)
+	start, later := pooltest.Stripe("large", 0, 10), pooltest.Stripe("large", 8, 10)
+	start.ID.Attempt, later.ID.Attempt = 1, 1 // of the first part
+	isInMemory := func(s stripe.Stripe) bool { return len(w.pool.Locate(w.now(), s, fleet.Use{}).Holders) >= 10 }
+	w.pool.Unplaced(w.now(), start)
+	w.pool.Unplaced(w.now(), later)
+	for range 20 {
+		w.pool.YieldGateway(w.now())
+		w.advance(time.Second)
+	}
+	if !isInMemory(start) || isInMemory(later) {
+		t.Errorf("during the overload, the start is in memory: %t, and the later stripe: %t", isInMemory(start), isInMemory(later))
+	}
+	w.advance(5 * time.Second)
+	if !isInMemory(later) {
+		t.Error("the later stripe is not in memory after the overload")
 	}
 }

@@ -47,11 +47,16 @@ type backlog struct {
 
 	fills, restores int           // under way
 	yieldUntil      time.Duration // the bucket is left to writers until then
+	strainedUntil   time.Duration // see YieldGateway
 }
 
 // YieldBucket says that writers are waiting for the bucket. For a while, recovery then
 // rebuilds only what it can decode from memory. The rest is durable, and can wait.
 func (p *Pool) YieldBucket(now time.Duration) { p.backlog.yieldUntil = now + yieldFor }
+
+// YieldGateway says that the gateway is overloaded. For a while, recovery then loads no stripe beyond the start of its object,
+// which would take the gateway's link just as placing it would have. It still mends the stripes that are in memory.
+func (p *Pool) YieldGateway(now time.Duration) { p.backlog.strainedUntil = now + yieldFor }
 
 // Recovering reports whether the shard has use for the recovery budget.
 func (p *Pool) Recovering() bool { return p.backlog.queued > 0 }
@@ -171,6 +176,9 @@ func (p *Pool) HoldRepairs(held bool) { p.repairsHeld = held }
 func (p *Pool) rebuild(e *entry) bool {
 	columns := e.lacking(p.cfg.columns(e.stripe))
 	if len(columns) == 0 || !p.worthRepair(e) || p.now < e.refillUntil && e.held() < int(e.stripe.Data) {
+		return true
+	}
+	if p.now < p.backlog.strainedUntil && e.held() < int(e.stripe.Data) && !fleet.MayBeOfSmallFile(e.stripe) {
 		return true
 	}
 	open := p.candidates(e)
