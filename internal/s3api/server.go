@@ -158,7 +158,7 @@ type Served struct {
 	// Broken means that the answer's body failed half way through our fault,
 	// not because the client left.
 	Broken bool
-	// Abandoned means that it ended only because its client had left, as an agent does once another gateway has answered.
+	// Abandoned means that its client had left before it failed, as an agent does once another gateway has answered.
 	Abandoned bool
 }
 

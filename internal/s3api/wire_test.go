@@ -150,6 +150,36 @@ func TestAWriteThatItsClientCancelsIsNotTheStoresFailure(t *testing.T) {
 	}
 }
 
+// leftTier has its reader's client hang up, and then fails with an error that does not say so.
+type leftTier struct {
+	store.Tier
+	hangUp func()
+}
+
+func (t leftTier) Open(ctx context.Context, _ []stripe.Blob, _, _ int64, _ store.Intent) (store.Stream, error) {
+	t.hangUp()
+	<-ctx.Done()
+	return nil, object.ErrUnavailable
+}
+
+// Such an error comes from a call to the leader that was cancelled, or from a question that could not be sent.
+func TestAHangUpIsNotTheStoresFailureWhateverErrorItCauses(t *testing.T) {
+	s, _ := withBucket(t)
+	served := make(chan s3api.Served, 1)
+	c := s.gateway(func(c *s3api.Config) { c.Observe = func(s s3api.Served) { served <- s } })
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	c.do("PUT /bkt/k", strings.Repeat("x", 100_000)).is("200")
+	<-served
+	s.tier.Tier = leftTier{s.tier.Tier, hangUp}
+	if _, err := c.http.Do(c.request("GET /bkt/k", "").WithContext(ctx)); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the GET ended with %v", err)
+	}
+	if got := <-served; !got.Abandoned || got.Status != http.StatusServiceUnavailable {
+		t.Errorf("observed %+v", got)
+	}
+}
+
 func TestAFailureInMidBodyBreaksTheConnection(t *testing.T) {
 	served := make(chan s3api.Served, 3)
 	s, c := withBucket(t, func(c *s3api.Config) { c.Observe = func(s s3api.Served) { served <- s } })
