@@ -302,6 +302,29 @@ func (x *exchange) beginUpload() error {
 	}{Bucket: x.bucket, Key: x.key, ID: upload.ID})
 }
 
+// listUploads gives only the first page.
+func (x *exchange) listUploads() error {
+	if x.query.Has("key-marker") || x.query.Has("delimiter") || x.query.Has("max-uploads") {
+		return errNotImplemented
+	}
+	x.halfway()
+	open, err := x.disk.Uploads(x.bucket, x.query.Get("prefix"))
+	if err != nil {
+		return err
+	}
+	type listed struct{ Key, UploadId, Initiated string }
+	var page struct {
+		XMLName     xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListMultipartUploadsResult"`
+		IsTruncated bool
+		Upload      []listed
+	}
+	for _, u := range open[:min(len(open), maxPage)] {
+		page.Upload = append(page.Upload, listed{u.Key, u.ID, u.Initiated.UTC().Format(timeLayout)})
+	}
+	page.IsTruncated = len(open) > maxPage
+	return x.answerXML(http.StatusOK, page)
+}
+
 func (x *exchange) partNumber() (int, error) {
 	number, err := strconv.Atoi(x.query.Get("partNumber"))
 	if err != nil || number < 1 || number > maxPartNumber {

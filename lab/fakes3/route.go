@@ -41,6 +41,8 @@ func (x *exchange) route() operation {
 		op.run = x.deleteBucket
 	case "GET bucket":
 		op = operation{x.listObjects, &x.panel.lists, []string{x.query.Get("prefix")}}
+	case "GET bucket?uploads":
+		op = operation{x.listUploads, &x.panel.lists, []string{x.query.Get("prefix")}}
 	case "POST bucket?delete":
 		op = operation{x.deleteObjects, &x.panel.deletes, nil}
 	case "PUT object":

@@ -2,10 +2,13 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -37,6 +40,33 @@ func (d *Disk) Begin(bucket, key string, headers map[string]string) (Upload, err
 		}
 		return nil
 	})
+}
+
+// OpenUpload is an upload with the time of its start.
+type OpenUpload struct {
+	Upload
+	Initiated time.Time
+}
+
+// Uploads returns the open uploads whose keys have a prefix, by key and then by age.
+func (d *Disk) Uploads(bucket, prefix string) (open []OpenUpload, _ error) {
+	err := d.index.View(func(tx *bolt.Tx) error {
+		if _, err := bucketTable(tx, bucket); err != nil {
+			return err
+		}
+		uploads := tx.Bucket([]byte(uploadsTable))
+		return uploads.ForEachBucket(func(name []byte) error {
+			names := strings.SplitN(string(name), "/", 3)
+			if names[0] != bucket || !strings.HasPrefix(names[2], prefix) {
+				return nil
+			}
+			start, err := decode(uploads.Bucket(name).Get(partKey(0)))
+			open = append(open, OpenUpload{Upload{bucket, names[2], names[1]}, start.Modified})
+			return err
+		})
+	})
+	slices.SortFunc(open, func(a, b OpenUpload) int { return cmp.Or(cmp.Compare(a.Key, b.Key), a.Initiated.Compare(b.Initiated)) })
+	return open, err
 }
 
 // PutPart stores a part of one piece, numbered from 1. If it fails, the piece is gone.
