@@ -247,12 +247,12 @@ export class MayflyStack extends Stack {
   allowLinkedBucket(role, link) {
     const bucket = this.bucketArn(link.bucket);
     allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectVersion', 's3:GetObjectTagging', 's3:GetObjectAcl', 's3:GetObjectAttributes',
-      's3:GetObjectLegalHold', 's3:GetObjectRetention'], [bucket, `${bucket}/*`]);
+      's3:GetObjectLegalHold', 's3:GetObjectRetention', 's3:ListBucketMultipartUploads'], [bucket, `${bucket}/*`]);
     allow(role, settingsOfABucket.map((setting) => `s3:Get${setting}`), [bucket]);
     this.allowKeysOf(role, bucket, link.users?.length > 0 ? ['kms:Decrypt', 'kms:GenerateDataKey'] : ['kms:Decrypt']);
     if (link.users?.length > 0) {
       allow(role, ['s3:PutObject', 's3:PutObjectTagging', 's3:DeleteObject', 's3:DeleteObjectTagging', 's3:AbortMultipartUpload',
-        's3:ListMultipartUploadParts', 's3:ListBucketMultipartUploads', 's3:PutObjectAcl'], [bucket, `${bucket}/*`]);
+        's3:ListMultipartUploadParts', 's3:PutObjectAcl'], [bucket, `${bucket}/*`]);
     }
   }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +21,17 @@ import (
 type KeyState struct {
 	ETag string // without quotes
 	Rest string // a hash of its date, size, version id, attributes and tags
+	// Grants is their HashOfGrants, if an upload carries them over. StateBefore leaves it empty.
+	Grants string `json:",omitempty"`
+}
+
+// HashOfGrants takes what Grants has returned. It does not depend on the order in which the bucket lists them.
+func HashOfGrants(grants http.Header) string {
+	sorted := map[string][]string{}
+	for name := range grants {
+		sorted[name] = slices.Sorted(strings.SplitSeq(grants.Get(name), ", "))
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q", sorted)))
 }
 
 // StateBefore returns the state of the key that a change is for. isAttribute picks the headers, by their names in

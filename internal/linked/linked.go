@@ -7,7 +7,7 @@
 //     bucket does not answer. Only a key under an immutable prefix is spared that (object.go);
 //   - a read never mixes versions. Memory holds an object under an id that is derived from all
 //     that tells it from other versions, and bytes from the bucket count only if they come
-//     with the same marks (origin.go), once no other version can get those (young.go);
+//     with the same marks (origin.go), once no other version can get those (young.go, rivals.go);
 //   - a download that has begun outlasts an overwrite (outlast.go);
 //   - a change takes effect once at most, and the bucket gets its last byte only when the caller has vouched
 //     for all of it, so a wrong body never becomes an object (upload.go);
@@ -123,6 +123,7 @@ type Bucket struct {
 
 	// See young.go.
 	knownSince *lru.Cache[string, time.Time] // by date and key
+	rivals     rivals
 
 	algorithms *lru.Cache[[sha256.Size]byte, string] // see keystate.go
 
@@ -197,5 +198,7 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 	b.lastRead, _ = lru.New[string, time.Time](immutableObjects)
 	b.algorithms, _ = lru.New[[sha256.Size]byte, string](recentUploads)
 	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
+	b.rivals.byKey, _ = lru.New[string, *openUploads](recentRivals)
+	b.rivals.contestedAt, _ = lru.New[string, time.Time](recentRivals)
 	return b
 }

@@ -86,6 +86,7 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	v.Rival = b.rivalOf(key, h)
 	o := origin{
 		Bucket: b.Bucket, Place: b.root.String(), Key: key, marks: marksOf(h, size), Checksum: v.Checksum.Value, Shape: b.set.config.Shape(size),
+		Doubt: h.Get(doubtHeader),
 	}
 	encoded := o.encode()
 	v.Content = contentOf(encoded)

@@ -40,6 +40,7 @@ type origin struct {
 	// Checksum tells apart even two bodies with one MD5, but S3 does not send it with a range.
 	Checksum string
 	Shape    stripe.Shape
+	Doubt    string `json:",omitempty"` // see doubtHeader
 }
 
 // marks are what the bucket says of a version in every answer, whether to a HEAD or for a range.
@@ -50,6 +51,12 @@ type marks struct {
 
 func marksOf(h http.Header, size int64) marks {
 	return marks{ETag: h.Get("ETag"), Modified: h.Get("Last-Modified"), VersionID: h.Get("X-Amz-Version-Id"), Size: size}
+}
+
+// isLike reports whether the bucket has said the same of two origins.
+func (o origin) isLike(other origin) bool {
+	o.Doubt = other.Doubt
+	return o == other
 }
 
 func (o origin) encode() string {

@@ -93,6 +93,9 @@ func (b *Bucket) openSpare(ctx context.Context, encodedOrigin string, first, len
 	if err := json.Unmarshal([]byte(encodedOrigin), &o); err != nil {
 		return nil, err
 	}
+	if o.Doubt == contested {
+		return nil, object.ErrChanged
+	}
 	answer, err := b.readRange(ctx, o, Request{spare: true}, first, length)
 	if err != nil {
 		return nil, err

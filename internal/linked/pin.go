@@ -100,10 +100,17 @@ func (c *change) checkBesideETag(ctx context.Context, asked http.Header) error {
 	if asked.Get("X-Amz-If-Match-Size") == "" && asked.Get("X-Amz-If-Match-Last-Modified-Time") == "" {
 		return nil
 	}
-	present, err := c.presentHead(ctx)
-	if present == nil {
-		return err
+	present, err := c.head(ctx, Request{Method: http.MethodHead, Key: c.request.Key, forChange: true})
+	if statusOf(err) == http.StatusBadRequest {
+		present, err = c.headByListing(ctx, err)
 	}
+	if statusOf(err) == http.StatusNotFound {
+		return nil
+	}
+	if err != nil {
+		return c.unavailable(err)
+	}
+	defer present.Body.Close()
 	return checkSizeAndDate(asked, present, true)
 }
 

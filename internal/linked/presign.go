@@ -26,7 +26,7 @@ func (b *Bucket) Presign(ctx context.Context, encodedOrigin string, first, lengt
 	}
 	now := b.clock.now()
 	marks := http.Header{"Etag": {o.ETag}, "Last-Modified": {o.Modified}, "Date": {now.UTC().Format(http.TimeFormat)}}
-	if b.clock.last.Load() == nil || b.isYoung(o.Key, marks) || time.Now().Before(b.settlesAt(o)) {
+	if b.clock.last.Load() == nil || o.Doubt != "" || b.isYoung(o.Key, marks) || time.Now().Before(b.settlesAt(o)) {
 		return protocol.Address{}, errUnsettled
 	}
 	bytes := fmt.Sprintf("%d-%d", first, first+length-1)

@@ -114,6 +114,13 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 	if err := b.admit(ctx, r); err != nil {
 		return nil, err
 	}
+	if r.Key == "" || r.ofVersion || len(r.Query) > 0 && (r.Query.Has("uploadId") || !r.Query.Has("partNumber")) {
+		return b.askPromptly(ctx, r)
+	}
+	return b.askPastRivals(ctx, r.Key, func() (*http.Response, error) { return b.askPromptly(ctx, r) })
+}
+
+func (b *Bucket) askPromptly(ctx context.Context, r Request) (*http.Response, error) {
 	ask := b.ask
 	if r.Method == http.MethodHead {
 		ask = b.head

@@ -12,7 +12,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
+	"mayfly/internal/base/owntime"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
 
@@ -64,7 +67,7 @@ func (b *Bucket) CheckUnchanged(ctx context.Context, found *Object) error {
 	if errors.Is(err, object.ErrNoSuchKey) {
 		return object.ErrChanged
 	}
-	if err == nil && (now.Origin != found.Origin || !maps.EqualFunc(attributesIn(now.Header), attributesIn(found.Header), slices.Equal)) {
+	if err == nil && (!now.origin.isLike(found.origin) || !maps.EqualFunc(attributesIn(now.Header), attributesIn(found.Header), slices.Equal)) {
 		return object.ErrChanged
 	}
 	return err
@@ -156,4 +159,41 @@ func (r *resumingBody) Read(p []byte) (int, error) {
 	r.ReadCloser.Close()
 	r.ReadCloser = rest
 	return n, nil
+}
+
+// refusedForAtMost is how long a download that has begun waits for a bucket that answers, but fails its GETs.
+const refusedForAtMost = 20 * time.Second
+
+// LastResort opens the rest of a download that would otherwise break off. It does not wait for a bucket that is silent.
+func (b *Bucket) LastResort(ctx context.Context, found *Object, first, length int64) (io.ReadCloser, error) {
+	if !b.set.spares.TryAcquire(1) {
+		return nil, object.ErrBusy
+	}
+	context.AfterFunc(ctx, func() { b.set.spares.Release(1) })
+	body := &resumingBody{next: first, end: first + length, resumedAt: -1}
+	body.open = func(first int64) (rest io.ReadCloser, err error) {
+		err = object.ErrUnavailable
+		for began := time.Now(); time.Since(began) < refusedForAtMost && b.answersNow(ctx); sleep.For(ctx, settleGap) {
+			rest, err = b.readVersion(ctx, found.origin, first, body.end-first)
+			if !errors.Is(err, object.ErrUnavailable) && !errors.Is(err, object.ErrBusy) {
+				break
+			}
+		}
+		return rest, err
+	}
+	var err error
+	if body.ReadCloser, err = body.open(first); err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+// answersNow counts any answer, even a failure.
+func (b *Bucket) answersNow(ctx context.Context) bool {
+	if b.silence() >= time.Second {
+		asking, cancel := owntime.WithTimeout(ctx, time.Second)
+		defer cancel()
+		b.probe(asking)
+	}
+	return ctx.Err() == nil && b.silence() < time.Second
 }

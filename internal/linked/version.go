@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
@@ -34,6 +35,14 @@ func idOf(h http.Header) string {
 		traits["X-Amz-Version-Id"] = m.VersionID
 	}
 	return object.NewID(fmt.Appendf(nil, "%q", traits))
+}
+
+// UnsettledFor is how long an identical write could still get a version's id, since the bucket would date it alike.
+func (b *Bucket) UnsettledFor(found *Object) time.Duration {
+	if found.origin.versioned() || found.Remembered() || !b.justWritten(found.Version.Key, found.Header) {
+		return 0
+	}
+	return min(settleTime, max(0, found.Version.Modified.Add(settleTime).Sub(b.clock.now())))
 }
 
 // withoutID returns the id that a request has in its If-Match, if any, and the request with "*" in its place.

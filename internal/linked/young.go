@@ -7,7 +7,7 @@ package linked
 // has passed, by the bucket's own clock, no range counts as part of that version. A read takes its bytes from one GET,
 // and nothing keeps them. Only S3 is spared that under an immutable prefix, since it shows an object whole or not at all.
 //
-// An upload in parts is dated by its start, so for two of one second no wait is long enough. See journal/bugs/linked-uploads-of-one-second-pass-for-one.md.
+// An upload in parts is dated by its start, so for two of one second no wait is long enough. See rivals.go.
 //
 // Another server's files may be dated by another clock, an NFS server's for one, which may be behind. But
 // whatever a clock says, a file's second has passed once this gateway has known of its date for that long.
@@ -41,7 +41,7 @@ const TagCount = "X-Amz-Tagging-Count"
 // isYoung reports whether other bytes might yet get the marks that an answer has. A file that was put
 // in the server's folder by other means has no ETag, and its date alone is too little.
 func (b *Bucket) isYoung(key string, h http.Header) bool {
-	return h.Get("ETag") == "" || b.justWritten(key, h)
+	return h.Get("ETag") == "" || h.Get(doubtHeader) != "" || b.justWritten(key, h)
 }
 
 // justWritten reports whether a later version might yet get the date that an answer has. The clock of a server's
@@ -70,6 +70,9 @@ func (b *Bucket) settlesAt(o origin) time.Time {
 
 // readSettled is readRange for bytes that will be kept, or joined to others. It waits while the object is young.
 func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
+	if err := b.checkRivals(ctx, o); err != nil {
+		return nil, err
+	}
 	if query == nil {
 		sleep.For(ctx, time.Until(b.settlesAt(o)))
 	}

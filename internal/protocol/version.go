@@ -6,6 +6,8 @@ const (
 	AskVersionHeader = "X-Mayfly-Ask-Version"
 	// VersionHeader has the id of the version that was read or made. An If-Match takes it in place of an ETag.
 	VersionHeader = "X-Mayfly-Version"
+	// UnsettledHeader has the time for which an identical write in a linked bucket could still get the same id.
+	UnsettledHeader = "X-Mayfly-Version-Unsettled"
 	// KeepHeader, on a copy onto itself, keeps the object's encryption, grants and storage class. On a PUT or the start of an
 	// upload it has the id of the key's version, of which the new bytes then keep those and the tags.
 	KeepHeader = "X-Amz-Mayfly-Keep"

@@ -67,7 +67,7 @@ func (c *call) sendObject(from source) error {
 	defer stream.Close()
 	c.set("Content-Length", strconv.FormatInt(part.length, 10))
 	c.beginObject(v, part)
-	c.sendBody(stream, part.length, func() error { return from.checkKMS(v, part) })
+	c.sendBody(c.withLastResort(stream, reading, part), part.length, func() error { return from.checkKMS(v, part) })
 	return nil
 }
 

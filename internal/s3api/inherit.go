@@ -5,8 +5,8 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"maps"
-	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,10 +59,9 @@ func (c *linkedHandler) inherit() error {
 	if !c.inherits() {
 		return nil
 	}
-	var grants http.Header
 	var asking errgroup.Group
 	asking.Go(func() (err error) {
-		grants, err = c.link.Grants(c.ctx, c.key)
+		c.inheritedGrants, err = c.link.Grants(c.ctx, c.key)
 		return err
 	})
 	held, err := c.link.LookAfresh(c.ctx, c.key)
@@ -70,7 +69,7 @@ func (c *linkedHandler) inherit() error {
 		return cmp.Or(err, grantsErr)
 	}
 	hasTags := held.Header.Get(linked.TagCount) != ""
-	if err := c.checkInheritance(held.Version, hasTags, len(grants) > 0); err != nil {
+	if err := c.checkInheritance(held.Version, hasTags, len(c.inheritedGrants) > 0); err != nil {
 		return err
 	}
 	if hasTags {
@@ -80,9 +79,31 @@ func (c *linkedHandler) inherit() error {
 		setTags(c.passed.Header, c.inheritedTags)
 	}
 	maps.Copy(c.passed.Header, held.Placement())
-	maps.Copy(c.passed.Header, grants)
+	maps.Copy(c.passed.Header, c.inheritedGrants)
 	if class := c.passed.Header.Get(classHeader); class == "GLACIER" || class == "DEEP_ARCHIVE" { // nobody could read the new bytes
 		c.passed.Header.Del(classHeader)
 	}
 	return nil
+}
+
+// whileGranted has a change that carries a key's grants over look at them again under the lock, since no id or ETag covers them.
+// The bucket takes no condition on grants, so one that is changed directly after this look is still undone.
+func (c *linkedHandler) whileGranted(client linked.Client, key, grantsHash string, otherwise error) linked.Client {
+	check := client.Check
+	client.Check = func() error {
+		var asking errgroup.Group
+		asking.Go(func() error {
+			now, err := c.link.Grants(c.ctx, key)
+			if errors.Is(err, object.ErrChanged) { // the key is absent, as the change's own condition will show
+				return nil
+			}
+			if err == nil && linked.HashOfGrants(now) != grantsHash {
+				return otherwise
+			}
+			return err
+		})
+		err := check()
+		return cmp.Or(err, asking.Wait())
+	}
+	return client
 }

@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -72,6 +73,60 @@ func TestNewBytesUndoNoTaggingOfALinkedObject(t *testing.T) {
 	c.do("PUT /refs/k", "new", keep, match).is("412 PreconditionFailed")
 	c.do("PUT /refs/k", "new", keep, match).is("200")
 	c.do("GET /refs/k?tagging", "").says("Value: never")
+}
+
+func TestNoChangeThatKeepsALinkedObjectsGrantsUndoesARevocation(t *testing.T) {
+	for name, change := range map[string]func(c *linkRig, id string){
+		"a PUT": func(c *linkRig, id string) {
+			c.do("PUT /refs/k", "new", protocol.KeepHeader+": "+id, "If-Match: "+id).is("412 PreconditionFailed")
+			c.do("PUT /refs/k", "new", protocol.KeepHeader+": "+id, "If-Match: "+id).is("200")
+		},
+		"an upload": func(c *linkRig, id string) {
+			for _, want := range []string{"412 PreconditionFailed", "200"} {
+				upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "", protocol.KeepHeader+": "+id).all("UploadId")
+				c.do("PUT "+upload+"&partNumber=1", "new").is("200")
+				c.do("POST "+upload, onePart(etagOf("new")), "If-Match: "+id).is(want)
+			}
+		},
+		"a copy onto itself": func(c *linkRig, _ string) {
+			c.do("PUT /refs/k", "", "X-Amz-Copy-Source: refs/k", "X-Amz-Metadata-Directive: REPLACE", protocol.KeepHeader+": true").is("200")
+		},
+		"a rename": func(c *linkRig, id string) {
+			c.do("PUT /refs/moved?renameObject", "", "X-Amz-Rename-Source: k", "X-Amz-Rename-Source-If-Match: "+id, "X-Amz-Meta-"+protocol.WriteName+": 1").is("200")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newLinkRig(t)
+			c.direct.do("PUT /refs/k", "old", "X-Amz-Grant-Read: id=bob").is("200")
+			var answered atomic.Bool
+			c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+				if !r.URL.Query().Has("acl") || answered.Swap(true) {
+					return false
+				}
+				granted := c.direct.do("GET /refs/k?acl", "").body
+				c.direct.do("PUT /refs/k?acl", "", "X-Amz-Acl: private").is("200")
+				fmt.Fprintf(w, "%s", granted)
+				return true
+			})
+			change(c, c.idAt("/refs/k"))
+			for _, key := range []string{"k", "moved"} {
+				c.direct.as("bob").do("GET /refs/"+key, "").is("403 AccessDenied")
+			}
+		})
+	}
+}
+
+func TestALinkedIdSaysForHowLongAnIdenticalWriteCouldShareIt(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "same").is("200")
+	for _, fresh := range []bool{false, true} {
+		c.fresh.Store(fresh)
+		if wait := c.do("HEAD /refs/k", "", askID).header.Get(protocol.UnsettledHeader); (wait != "") != fresh {
+			t.Errorf("it is in its own second: %v, and is unsettled for %q", fresh, wait)
+		}
+	}
 }
 
 func TestNewBytesOfAnEncryptedOwnObjectStayOutOfTheLog(t *testing.T) {

@@ -67,12 +67,13 @@ func bucketOf(link *linked.Bucket) object.Bucket {
 // linkedHandler serves a request for a linked bucket.
 type linkedHandler struct {
 	*call
-	link          *linked.Bucket
-	source        *linkedSource     // the same bucket
-	passed        linked.Request    // the change that is being passed on, if one is
-	inheritedTags map[string]string // see inherit.go
-	places        int64             // that it holds of Server.passing
-	unmade        bool              // its last change has ended, and the bucket will never make it
+	link            *linked.Bucket
+	source          *linkedSource     // the same bucket
+	passed          linked.Request    // the change that is being passed on, if one is
+	inheritedTags   map[string]string // see inherit.go
+	inheritedGrants http.Header
+	places          int64 // that it holds of Server.passing
+	unmade          bool  // its last change has ended, and the bucket will never make it
 }
 
 func (c *linkedHandler) judgesHeader(name string) bool {

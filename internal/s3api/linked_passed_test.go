@@ -2,12 +2,10 @@ package s3api_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -145,30 +143,73 @@ func TestSlowReadersOfAYoungObjectLeaveWritersTheirPlaces(t *testing.T) {
 }
 
 // The bucket tells the same of both uploads, as it does if they began in one second and their parts collide in MD5.
-func TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond(t *testing.T) {
+func TestSlowReadersOfAPartLeaveWritersTheirPlaces(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
-		c := newLinkRig(t)
-		uploads := []string{strings.Repeat("a", 100_000), strings.Repeat("b", 100_000)}
-		var gets atomic.Int64
-		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-			w.Header().Set("ETag", `"0123456789abcdef0123456789abcdef-1"`)
-			var body io.ReadSeeker = strings.NewReader(uploads[1])
-			if r.Method == http.MethodGet && gets.Add(1) == 1 { // its connection breaks half way
-				w.Header().Set("Content-Length", "100000")
-				body = io.NewSectionReader(strings.NewReader(uploads[0][:50_000]), 0, 100_000)
+		const places = 4
+		rig, data := newLinkRig(t), strings.Repeat("0123456789", 1_100_000)
+		c := rig.site.gateway(func(c *s3api.Config) { c.Linked, c.MemoryLimit = rig.links, places<<20 })
+		rig.direct.do("PUT /refs/k", data).is("200")
+		var readers []*http.Response
+		for range places + 1 {
+			readers = append(readers, c.open("GET /refs/k?partNumber=1"))
+			synctest.Wait()
+		}
+		c.do("PUT /refs/k", "x").is("200")
+		c.do("GET /refs", "").is("200")
+		for i, r := range readers {
+			if got, err := io.ReadAll(r.Body); string(got) != data {
+				t.Errorf("reader %d got %d, and %d bytes: %v", i, r.StatusCode, len(got), err)
 			}
-			w.Header().Set("Content-Type", "text/plain")
-			http.ServeContent(w, r, "", time.Unix(9e8, 0), body)
-			return true
-		})
-		got, err := io.ReadAll(c.open("GET /refs/k").Body)
-		if err == nil && len(got) == len(uploads[0]) && !slices.Contains(uploads, string(got)) {
-			failure = errors.New("the download has bytes of both")
 		}
 	})
-	knownissue.Expect(t, "bugs/linked-uploads-of-one-second-pass-for-one.md", failure)
+}
+
+func TestALinkedDownloadOutlastsSecondsOfFailedGETs(t *testing.T) {
+	t.Parallel()
+	data := strings.Repeat("0123456789", 4_500_000)
+	for _, key := range []string{"k", "fixed/k"} {
+		for _, header := range []string{"Range: bytes=0-", fmt.Sprint("Range: bytes=0-", len(data)-1)} {
+			synctest.Test(t, func(t *testing.T) {
+				c := newLinkRig(t)
+				c.direct.do("PUT /refs/"+key, data).is("200")
+				var failsUntil atomic.Int64
+				fails := func() bool { return time.Now().UnixNano() < failsUntil.Load() }
+				c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+					switch {
+					case r.Method != http.MethodGet || r.URL.Path != "/refs/"+key:
+						return false
+					case fails():
+						refuse(w, http.StatusInternalServerError, "InternalError")
+						return true
+					}
+					w.Header().Set("ETag", etagOf(data))
+					w.Header().Set("Date", time.Now().Add(5*time.Second).UTC().Format(http.TimeFormat))
+					modified, _ := http.ParseTime(c.direct.do("HEAD /refs/"+key, "").header.Get("Last-Modified"))
+					http.ServeContent(breakingWriter{w, fails}, r, "", modified, strings.NewReader(data))
+					return true
+				})
+				body := c.open("GET /refs/"+key, header).Body
+				failsUntil.Store(time.Now().Add(12 * time.Second).UnixNano())
+				if got, err := io.ReadAll(body); string(got) != data {
+					t.Errorf("%s with %s ends after %d bytes: %v", key, header, len(got), err)
+				}
+			})
+		}
+	}
+}
+
+// breakingWriter sends about 30 MB/s, and breaks its connection once breaks says so.
+type breakingWriter struct {
+	http.ResponseWriter
+	breaks func() bool
+}
+
+func (w breakingWriter) Write(p []byte) (int, error) {
+	if time.Sleep(time.Millisecond); w.breaks() {
+		panic(http.ErrAbortHandler)
+	}
+	return w.ResponseWriter.Write(p)
 }
 
 func TestAPausedReadGoesOnFromItsGETIfTheScratchDiskFills(t *testing.T) {

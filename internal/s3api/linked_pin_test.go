@@ -173,7 +173,7 @@ func TestALinkedDeletesSizeAndDateAreJudgedBesideItsETag(t *testing.T) {
 func TestALinkedObjectUnderACustomersKeyCanBeReplacedAndDeleted(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
-	for _, key := range []string{"a%2Bb", "c", "d"} {
+	for _, key := range []string{"a%2Bb", "c", "d", "e"} {
 		c.direct.do("PUT /refs/"+key, "secret").is("200")
 	}
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
@@ -189,6 +189,8 @@ func TestALinkedObjectUnderACustomersKeyCanBeReplacedAndDeleted(t *testing.T) {
 	})
 	c.do("DELETE /refs/a", "").is("400 InvalidRequest") // the listing has only a longer key
 	c.do("DELETE /refs/a%2Bb", "").is("204")
+	c.do("DELETE /refs/e", "", "If-Match: "+etagOf("secret"), "X-Amz-If-Match-Size: 5").is("412 PreconditionFailed")
+	c.do("DELETE /refs/e", "", "If-Match: "+etagOf("secret"), "X-Amz-If-Match-Size: 6").is("204")
 	c.do("POST /refs?delete", "<Delete><Object><Key>c</Key></Object></Delete>").is("200").says("Code: ")
 	c.do("PUT /refs/d", "plain").is("200")
 	c.direct.do("GET /refs", "").says("Key: d", "ETag: "+etagOf("plain"))

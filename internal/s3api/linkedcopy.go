@@ -82,6 +82,7 @@ func (c *linkedHandler) copyVersion(source *store.Reading, wanted span, order ob
 		if err := c.keepProperties(source.Version); err != nil {
 			return err
 		}
+		client = c.whileGranted(client, c.key, linked.HashOfGrants(c.inheritedGrants), object.ErrChanged)
 	}
 	// Most copies publish a new file. If this one does not, its first try has cost little more than the HEAD that it spares.
 	c.passed.LikelyAbsent = wanted.length <= linked.CheaplyResent && !c.isOwnKey(source)
@@ -116,6 +117,7 @@ func (c *linkedHandler) keepProperties(seen object.Version) error {
 	}
 	maps.Copy(c.passed.Header, found.Placement())
 	maps.Copy(c.passed.Header, grants)
+	c.inheritedGrants = grants
 	return nil
 }
 

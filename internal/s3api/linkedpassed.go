@@ -6,12 +6,16 @@ package s3api
 // same version if the client reads on, which spares the bucket, or if the GET fails.
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
 
 	datapath "mayfly/internal/datapath/reading"
 	"mayfly/internal/linked"
+	"mayfly/internal/object"
 	"mayfly/internal/store"
 )
 
@@ -35,6 +39,13 @@ func (c passedDownload) send() {
 		breakOff(c.relayBody(c.answer.Body))
 		return
 	}
+	if c.query.Has("partNumber") && !c.passed.Young && !c.passed.MaybeYoung {
+		if c.optionalPasses.TryAcquire(1) {
+			defer c.optionalPasses.Release(1)
+		} else if c.handOver() {
+			return
+		}
+	}
 	if !c.link.Immutable(c.key) {
 		c.answer.Body = c.link.Secure(c.ctx, c.answer.Body, length)
 	}
@@ -46,6 +57,24 @@ func (c passedDownload) send() {
 		err = c.finish()
 	}
 	breakOff(err)
+}
+
+// handOver has the data path send the whole body, if it can secure that. Only the bucket could say which bytes a part has,
+// but a slow reader of those need not keep a place. See passToSaveATrip.
+func (c passedDownload) handOver() bool {
+	found := cmp.Or(c.link.Sighted(c.passed), c.passed)
+	reading := c.readingOf(found)
+	defer reading.Close()
+	if !c.link.Immutable(c.key) {
+		outlastOverwrite(reading, c.link, found.Origin)
+	}
+	stream, err := c.openFrom(reading, 0, false)
+	if err != nil {
+		return false
+	}
+	defer stream.Close()
+	c.sendRest(reading, stream)
+	return true
 }
 
 // overtake relays the start of a long answer. If the client reads on, and the data path can secure the rest of that
@@ -84,16 +113,18 @@ func (c passedDownload) overtake() (overtaken bool, _ error) {
 
 // finish is for a GET that has failed. Memory may have the rest, and the data path waits longer for a bucket.
 func (c passedDownload) finish() error {
-	found := c.link.Sighted(c.passed)
-	if found == nil {
-		found = c.passed
-	}
-	reading := c.readingOf(found)
+	reading := c.readingOf(cmp.Or(c.link.Sighted(c.passed), c.passed))
 	defer reading.Close()
 	if err := c.source.checkKMS(reading.Version, span{}); err != nil { // which may be why the GET has failed
 		return err
 	}
 	stream, err := c.openFrom(reading, c.served.BytesOut, true)
+	if err != nil && !errors.Is(err, object.ErrChanged) && reading.LastResort != nil {
+		reading.Source = func(ctx context.Context, offset, length int64, _ store.Intent) (io.ReadCloser, error) {
+			return reading.LastResort(ctx, offset, length)
+		}
+		stream, err = c.openFrom(reading, c.served.BytesOut, true)
+	}
 	if err != nil {
 		return err
 	}
@@ -124,5 +155,5 @@ func (c passedDownload) sendRest(reading *store.Reading, stream store.Stream) {
 	sent := c.served.BytesOut
 	defer func() { c.served.BytesOut += sent }()
 	rest := span{offset: c.first + sent, length: c.answer.ContentLength - sent}
-	c.sendBody(stream, rest.length, func() error { return c.source.checkKMS(reading.Version, rest) })
+	c.sendBody(c.withLastResort(stream, reading, rest), rest.length, func() error { return c.source.checkKMS(reading.Version, rest) })
 }

@@ -106,6 +106,7 @@ func (c *linkedHandler) move(request linked.Request) (http.Header, error) {
 	}
 	defer body.Close()
 	client := c.whileTagged(c.client(), *request.Moves, tags, object.ErrChanged)
+	client = c.whileGranted(client, v.Key, linked.HashOfGrants(grants), object.ErrChanged)
 	answer, err := c.sendBytes(request, payload.Promise{Size: v.Size, Algorithm: algorithmOf(v)}, body, client)
 	if err != nil {
 		return nil, err

@@ -199,6 +199,9 @@ func (c *linkedSource) reportHeaders(found *linked.Object) {
 	if !c.isCopy() {
 		c.returnHeaders(found.Header, c.linkedHeaders.reported)
 	}
+	if wait := c.link.UnsettledFor(found); wait > 0 && c.asksForID() && !c.isCopy() {
+		c.set(protocol.UnsettledHeader, wait.String())
+	}
 	if found.Remembered() { // the bucket has not just reported its encryption
 		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool {
 			name = http.CanonicalHeaderKey(name)
@@ -233,7 +236,44 @@ func readDirectly(reading *store.Reading, link *linked.Bucket, found *linked.Obj
 }
 
 func (c *linkedSource) readingOf(found *linked.Object, v object.Version) *store.Reading {
-	return c.store.ReadLinked(bucketOf(c.link), v, found.Origin, c.config.Linked.Hold(found.Origin))
+	reading := c.store.ReadLinked(bucketOf(c.link), v, found.Origin, c.config.Linked.Hold(found.Origin))
+	if c.header(protocol.TimedHeader) == "" { // an agent goes on at another gateway
+		reading.LastResort = func(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
+			return c.link.LastResort(ctx, found, offset, length)
+		}
+	}
+	return reading
+}
+
+// withLastResort returns a stream of the same part, which goes on by the reading's LastResort if it fails.
+func (c *call) withLastResort(stream store.Stream, reading *store.Reading, part span) store.Stream {
+	if reading.LastResort == nil {
+		return stream
+	}
+	return finishedStream{stream, func(sent int64) (io.ReadCloser, error) {
+		return reading.LastResort(c.ctx, part.offset+sent, part.length-sent)
+	}}
+}
+
+type finishedStream struct {
+	store.Stream
+	rest func(sent int64) (io.ReadCloser, error)
+}
+
+func (s finishedStream) WriteTo(client io.Writer) (int64, error) {
+	body := &watchedBody{Stream: s.Stream}
+	sent, err := body.WriteTo(client)
+	if err == nil || body.clientFailed || errors.Is(err, object.ErrChanged) {
+		return sent, err
+	}
+	s.Close() // its memory is not held while the bucket is waited for
+	rest, why := s.rest(sent)
+	if why != nil {
+		return sent, errors.Join(err, why)
+	}
+	defer rest.Close()
+	more, err := io.Copy(client, rest)
+	return sent + more, err
 }
 
 // agentSecures reports whether this is a GET that may have a plan even if its object can be replaced.

@@ -4,6 +4,7 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -38,6 +41,9 @@ func (c *linkedHandler) createUpload() error {
 	}
 	if err := c.inherit(); err != nil { // this comes second, so that the Complete notices a tagging between the two
 		return err
+	}
+	if c.inherits() {
+		held.Grants = linked.HashOfGrants(c.inheritedGrants)
 	}
 	answer, err := c.passDocument()
 	if err != nil {
@@ -146,7 +152,21 @@ func (c *linkedHandler) guardKey(client linked.Client, noted uploadnotes.Noted, 
 }
 
 func (c *linkedHandler) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
+	var grants http.Header
+	var asking errgroup.Group
+	if noted.Began.Grants != "" {
+		asking.Go(func() (err error) {
+			grants, err = c.link.Grants(c.ctx, c.key)
+			return err
+		})
+	}
 	now, err := c.keyState()
+	if why := asking.Wait(); !errors.Is(why, object.ErrChanged) { // the state shows a key that is absent
+		err = cmp.Or(err, why)
+	}
+	if noted.Began.Grants != "" {
+		now.Grants = linked.HashOfGrants(grants)
+	}
 	if err != nil || noted.BeganWith(now) {
 		return err
 	}

@@ -33,6 +33,7 @@ func (c *linkedHandler) putOrCopyObject() error {
 	client := c.client()
 	if c.inherits() {
 		client = c.whileTagged(client, linked.Named{Key: c.key, ID: c.header(protocol.KeepHeader)}, c.inheritedTags, object.ErrPreconditionFailed)
+		client = c.whileGranted(client, c.key, linked.HashOfGrants(c.inheritedGrants), object.ErrPreconditionFailed)
 	}
 	return c.relayChange(c.passBody(client))
 }

@@ -11,3 +11,5 @@
 **Cost.** Such a change takes two more requests.
 
 **Test.** `TestALinkedObjectUnderACustomersKeyCanBeReplacedAndDeleted` in `internal/s3api`.
+
+A tester of the fixes found that a delete which names a size or a date beside the ETag still got 503, since that check sent a HEAD of its own. It now falls back on the listing too, and `TestALinkedObjectUnderACustomersKeyCanBeReplacedAndDeleted` has the case.

@@ -1,20 +1,23 @@
-# In a link, two uploads of one second whose parts collide in MD5 pass for one version
+# In a link, two uploads of one second whose parts collided in MD5 passed for one version
 
-**State:** open. **Found by:** a tester.
+**State:** fixed, but for [a download that begins in that second](resumed-young-download-joins-twins.md), and for links that may not list uploads. **Found by:** a tester.
 
-**How it shows.** Two uploads in parts of one key begin in the same second, directly in the bucket. Their parts are crafted to have the same MD5s. Once the second is completed, Mayfly goes on serving the first from memory, and a cold download can join both.
+**How it showed.** Two uploads in parts of one key began in the same second, directly in the bucket. Their parts were crafted to have the same MD5s. Once the second was completed, Mayfly went on serving the first from memory, and a cold download could join both.
 
 **Cause.** Two bodies can share an ETag, so Mayfly waits for an object's second to end before it trusts its marks (`linked/young.go`). But an upload is dated by its start, so no wait is long enough.
 
-**What could be done.** Without versions or a checksum, the bucket answers every HEAD, listing and GetObjectAttributes alike for both. Only their bytes differ. These were weighed on paper:
+**Fix.** This was first argued to have no fix. A tester who checked that found one: a rival must be an upload that began in the same second and is still open, which ListMultipartUploads shows (`linked/rivals.go`).
+A version with a rival is read from one GET, is never kept or resumed, and has another id than the version that is left in the end. A listing clears only answers to requests that were sent after it, since the rival could be completed in between. So the request is sent again.
 
 | option | why not |
 | --- | --- |
-| Keep no object that was uploaded in parts, and read each in one GET | Most large inputs would never come from memory, which is what a link is for |
+| Keep no object that was uploaded in parts | Most large inputs would never come from memory, which is what a link is for |
 | Compare some bytes at each read | The collision can be in any block |
+| A listing for each version and gateway | Every first read of a large input would wait for it. One listing of the whole bucket clears all that is older. A key is listed alone only if it lies beyond the first 1,000 open uploads |
 
-This was first argued to have no fix. A tester who checked that found one, which has not been built: a twin must be an upload that began in the same second and is still open, so one ListMultipartUploads shows whether a version must count as young. It costs a request for each such version and gateway, and needs a right that public buckets do not give. A download that began on the first twin must also never be resumed.
+A link that may not list uploads gets the same answer to every request for both versions, and only their bytes differ. It would have to give up memory for all such objects, which most public data sets consist of, so that stays [a limit](../../docs/limits.md#linked-buckets).
 
-A version id tells them apart in every answer. A checksum does so for a new read, since it is part of the object's id, but S3 sends none with a range.
+**Cost.** At each gateway, the first lookup of an upload in parts that is newer than its last listing takes two more trips, of which one is that listing. Later and older ones take none. Buckets with versions and immutable prefixes pay nothing.
+An object is not kept in memory while an upload of its key stays open that began within 2 s of it.
 
-**Test.** `TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond` in `internal/s3api` is expected to fail.
+**Tests.** In `internal/s3api`: `TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond`, `TestAnUploadWithAnOpenRivalIsNotKept`, `TestAnAnswerIsNotClearedByALaterListing` and `TestOneListingServesAllOlderUploads`. The lab's object server has learnt the listing's first page.

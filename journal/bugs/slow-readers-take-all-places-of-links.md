@@ -11,3 +11,5 @@
 **Cost.** Those wait for one more trip. Reads of objects under 2 s old must still be passed on, and can still take every place: `TestSlowReadersOfAYoungObjectLeaveWritersTheirPlaces` is expected to fail.
 
 **Test.** `TestSlowReadersLeaveWritersAndListersTheirPlaces` in `internal/s3api`.
+
+**Readers by `partNumber`** took every place in the same way, as a tester of this fix showed. Only the bucket knows where a part begins, so they are still passed on. But beyond half of the places, the data path takes the download over as soon as the answer has named its range (`handOver`). `TestSlowReadersOfAPartLeaveWritersTheirPlaces` fails without that.
