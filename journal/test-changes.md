@@ -2575,6 +2575,12 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | --- | --- | --- |
 | `TestARepeatedLinkedRenameFinishesItsWorkAndUndoesNothing` | It demanded the target's id from a repeat, which cannot know that the target is still its own copy. It now demands that no id is told | a tester of the mount, who wrote none of it: as exact as before |
 
+## Two linked uploads of one second
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond` | It was expected to fail. Its bucket answered a listing of uploads with the object's bytes, and now lists the second upload until the download breaks. Its demand is the same | not yet |
+
 ## The checks of the changes since 62376a93
 
 Six testers, who wrote none of these changes, each checked some of them, mostly by reading. A later row can answer an earlier one's doubt. Names such as G2 are those of the testers' list of bugs.

@@ -88,12 +88,8 @@ func (f *file) checkStillNew(ctx context.Context) error {
 			return f.catchUp(ctx)
 		}
 	}
-	folder := f.name() + "/"
-	if len(folder) > longestKey {
-		return nil
-	}
-	first, err := f.tree.bucket.Entries(ctx, folder, 1)
-	if len(first) > 0 {
+	clashes, err := f.tree.clashes(ctx, f.name())
+	if clashes {
 		return errReplaced
 	}
 	return err
@@ -139,7 +135,7 @@ func (f *file) tryToPublish(ctx context.Context) error {
 		return nil
 	}
 	w := f.newWrite()
-	return f.commit(w, func() (remote.Version, error) { return f.tree.bucket.SetAttributes(ctx, w) })
+	return f.commit(ctx, w, func() (remote.Version, error) { return f.tree.bucket.SetAttributes(ctx, w) })
 }
 
 func (f *file) publishBytes(ctx context.Context) error {
@@ -158,7 +154,7 @@ func (f *file) publishBytes(ctx context.Context) error {
 			return err
 		}
 		w := f.newWrite()
-		return f.commit(w, func() (remote.Version, error) { return f.tree.bucket.Put(ctx, w, local, size) })
+		return f.commit(ctx, w, func() (remote.Version, error) { return f.tree.bucket.Put(ctx, w, local, size) })
 	}
 
 	if f.upload.hasFailed() { // it may have been aborted, or never have begun
@@ -183,7 +179,7 @@ func (f *file) publishBytes(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return f.commit(u.write, func() (remote.Version, error) { return u.complete(etags, size, short) })
+	return f.commit(ctx, u.write, func() (remote.Version, error) { return u.complete(etags, size, short) })
 }
 
 // fetch makes a range local, so that it can be sent.
@@ -212,13 +208,19 @@ func (f *file) fetch(ctx context.Context, wanted draft.Range) error {
 }
 
 // commit sends the request that takes effect, and notes its outcome before a lookup of the name can see that.
-func (f *file) commit(w remote.Write, send func() (remote.Version, error)) error {
+func (f *file) commit(ctx context.Context, w remote.Write, send func() (remote.Version, error)) error {
 	key, unlock := f.lockName()
 	defer unlock()
 	if f.isUnlinked() {
 		return nil
 	}
 	v, err := send()
+	var unchecked error
+	if err == nil && !w.Over.Exists() {
+		if unchecked = f.tree.withdrawIfClashing(ctx, key, v); unchecked == errReplaced {
+			return errReplaced
+		}
+	}
 	if err == nil {
 		f.tree.name(key, f) // a new file loses its name while another machine has a file there
 	}
@@ -241,5 +243,5 @@ func (f *file) commit(w remote.Write, send func() (remote.Version, error)) error
 	if !f.newAttributes {
 		f.attributes = w.Attributes
 	}
-	return nil
+	return unchecked
 }

@@ -15,6 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/mount/remote"
 	"mayfly/internal/mount/scratch"
 )
@@ -258,16 +259,35 @@ func (t *tree) open(ctx context.Context, f *file, a access) (err error) {
 	if a.write {
 		f.addWriter()
 	}
-	if a.truncate {
-		err = f.edit(ctx, edit{size: new(int64(0)), byOpen: true})
-	} else {
+	if !a.truncate {
 		err = f.openToRead(ctx)
+	}
+	if err == nil && a.write {
+		err = t.awaitSettled(ctx, f)
+	}
+	if err == nil && a.truncate {
+		err = f.edit(ctx, edit{size: new(int64(0)), byOpen: true})
 	}
 	if errors.Is(err, syscall.ESTALE) {
 		t.raced.Add(f.name(), struct{}{})
 	}
 	if err != nil {
 		t.release(ctx, f, a.write)
+	}
+	return err
+}
+
+// awaitSettled makes sure that any write which follows the open gets another id, so that the close cannot overwrite it unseen.
+// If the key is replaced meanwhile, the kernel looks it up again. That lookup is a GET, which tells no time to wait for.
+func (t *tree) awaitSettled(ctx context.Context, f *file) error {
+	v := f.version()
+	if !time.Now().Before(v.Settles) {
+		return nil
+	}
+	sleep.For(ctx, time.Until(v.Settles))
+	latest, err := t.bucket.Head(ctx, f.name())
+	if err == nil && latest.ID != f.version().ID {
+		return errReplaced
 	}
 	return err
 }
@@ -312,6 +332,9 @@ func (t *tree) create(ctx context.Context, key string, permissions uint32) (node
 func (t *tree) putNew(ctx context.Context, key string, mode uint32, body string) (remote.Version, error) {
 	w := remote.NewWrite(key, remote.Version{}, remote.Attributes{Mode: mode, Modified: time.Now()})
 	v, err := t.bucket.Put(ctx, w, strings.NewReader(body), int64(len(body)))
+	if err == nil {
+		err = t.withdrawIfClashing(ctx, key, v)
+	}
 	return v, existsIfStale(err)
 }
 
@@ -401,6 +424,16 @@ func (t *tree) rename(ctx context.Context, in *folder, from, to string, replace 
 	if err != nil {
 		return err // after ESTALE the kernel looks both names up again, and then finds the true error
 	}
+	var clash error
+	if t.named(to) == nil || !t.named(to).version().Exists() {
+		var isBack bool
+		if moved, isBack, clash = t.moveBackIfClashing(ctx, from, to, moved); isBack {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.published = moved
+			return clash
+		}
+	}
 	t.detach(to)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -411,5 +444,5 @@ func (t *tree) rename(ctx context.Context, in *folder, from, to string, replace 
 	defer f.mu.Unlock()
 	f.key = to
 	f.published = moved
-	return nil
+	return clash
 }

@@ -31,7 +31,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A linked bucket refused three writes for the way in which the gateway sent them](linked-bucket-refuses-what-the-gateway-sends.md)
 - [An overwrite broke a linked download in five ways, and a short outage a warm one](linked-download-is-secured-in-many-ways.md)
 - [A linked object under a customer's key could be neither deleted nor replaced](linked-object-under-a-customers-key-stays.md)
-- [In a link, two uploads of one second whose parts collide in MD5 pass for one version](linked-uploads-of-one-second-pass-for-one.md)
+- [In a link, two uploads of one second whose parts collided in MD5 passed for one version](linked-uploads-of-one-second-pass-for-one.md)
 - [A lost early part was reported once, to whoever asked](lost-early-parts-are-reported-once.md)
 - [A guest's ticket outlived its revocation after a rename, and an edit in place revived one](guest-ticket-outlives-a-rename.md)
 - [Lists of ETags in a DeleteObjects took a gateway past its memory limit](lists-of-etags-in-a-batch-fill-memory.md)
@@ -679,6 +679,11 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)
 - [Counts that a bug had spoilt stayed wrong, and `fsck` passed](counts-stay-wrong.md)
 - [A backup could copy rotten bytes, if its server repeated a checksum that it had stored](backup-trusts-a-stored-checksum.md)
+- [Four seconds of 500 broke a linked download](failed-gets-break-a-linked-download.md)
+- [Clients that hung up still raised `requests-failing`](hang-up-counts-as-a-failure.md)
+- [Two mounts could make a file and a folder of one name](file-and-folder-of-one-name.md)
+- [A mount's close in a linked bucket undid a grant, or an identical write](linked-close-undoes-a-grant.md)
+- [A linked download that begins in its object's second can go on in a twin](resumed-young-download-joins-twins.md)
 - [An export replaced an object of an earlier release that somebody had moved](export-replaces-an-earlier-releases-moved-object.md)
 - [A successor without early parts listed an upload short](plain-successor-lists-short.md)
 - [If a gateway started while the bucket's clock was minutes ahead, `aws s3 sync` could skip an edit](start-in-a-leap-hides-edits.md)

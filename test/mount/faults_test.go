@@ -39,6 +39,7 @@ type spy struct {
 	passesForDirect, muted atomic.Bool
 	// afterChange is called once, before the answer to a change that has taken effect is passed on.
 	afterChange   atomic.Pointer[func() (lose bool)]
+	beforeChange  atomic.Pointer[func()] // is called once, before a request that would take effect is passed on
 	beforeListing atomic.Pointer[func()] // is called before each listing is passed on
 	// The next request that would take effect gets this answer, after it has been passed on if it is to be.
 	next atomic.Pointer[mishap]
@@ -122,6 +123,9 @@ func (p *place) startSpy() *spy {
 		}
 		var m *mishap
 		if takesEffect(r) {
+			if call := s.beforeChange.Swap(nil); call != nil {
+				(*call)()
+			}
 			s.changes.Add(1)
 			m = s.next.Swap(nil)
 		}

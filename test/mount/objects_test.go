@@ -125,6 +125,48 @@ func folderMadeMeanwhile(p *place) {
 	p.reads(a.path("out/result"), []byte("kept"))
 }
 
+// Each change is held on its way until the other machine has made its own, so no look beforehand can see that.
+func fileAndFolderAtOnce(p *place) {
+	spy := p.startSpy()
+	a, b := p.mount(spy.url), p.mount(p.cluster.S3[0])
+	data := []byte("kept")
+	p.must(os.WriteFile(a.path("source"), data, 0o644))
+	writeFile := func(path string) error { return os.WriteFile(path, data, 0o644) }
+	makeFolder := func(path string) error { return os.Mkdir(path, 0o755) }
+	for name, c := range map[string]struct {
+		late, early func(path string) error
+		want        syscall.Errno
+	}{
+		"close":   {writeFile, makeFolder, syscall.ESTALE},
+		"symlink": {func(path string) error { return os.Symlink("target", path) }, makeFolder, syscall.EEXIST},
+		"rename":  {func(path string) error { return syscall.Rename(a.path("source"), path) }, makeFolder, syscall.EISDIR},
+		"mkdir":   {makeFolder, writeFile, syscall.EEXIST},
+	} {
+		early := make(chan error, 1)
+		spy.beforeChange.Store(new(func() { early <- c.early(b.path(name)) }))
+		p.fails(c.late(a.path(name)), c.want)
+		p.received(early)
+		keys, err := p.s3().ListObjectsV2(p.Context(), &s3.ListObjectsV2Input{Bucket: &p.bucket, Prefix: new(p.prefix + name)})
+		p.must(err)
+		if len(keys.Contents) != 1 || p.stat(a.path(name)).IsDir() != (name != "mkdir") {
+			p.Errorf("after a late %s, %d keys have the name, or the wrong one has", name, len(keys.Contents))
+		}
+	}
+	p.reads(a.path("source"), data)
+	p.reads(b.path("source"), data)
+}
+
+func identicalWriteOfOneSecond(p *place) {
+	m, data := p.mount(p.cluster.S3[0]), []byte("same")
+	p.awaitNextSecond()
+	p.must(p.put("k", data))
+	f := p.open(m.path("k"), os.O_WRONLY|os.O_TRUNC)
+	p.must(p.put("k", data))
+	p.write(f, []byte("over it"))
+	p.fails(f.Close(), syscall.ESTALE)
+	p.stored("k", data)
+}
+
 func fullMetadata(p *place) {
 	m := p.mount(p.cluster.Agents[0])
 	for name, size := range map[string]int{"nearly": 2000, "full": 2047} {

@@ -44,6 +44,9 @@ type Version struct {
 	Attributes
 	// WriteID is the ID of the Write that made it, if a mount did.
 	WriteID string
+	// Settles, unless it is zero, is until when an identical write could get the same ID. That needs a linked bucket without
+	// versions, and an object that no mount has written.
+	Settles time.Time
 
 	properties properties
 }
@@ -95,6 +98,9 @@ func versionOf(key string, header http.Header, metadata map[string]string, size 
 	v := Version{
 		ID: cmp.Or(id, etag), ETag: cmp.Or(etag, id), Size: size,
 		Attributes: Attributes{defaultMode, stored}, WriteID: metadata[protocol.WriteName], properties: propertiesOf(header, metadata),
+	}
+	if wait, err := time.ParseDuration(header.Get(protocol.UnsettledHeader)); err == nil && v.WriteID == "" {
+		v.Settles = time.Now().Add(wait)
 	}
 	if strings.HasSuffix(key, "/") {
 		v.Mode = syscall.S_IFDIR | 0o755

@@ -171,12 +171,21 @@ func (b *Bucket) source(key string) *string {
 // Delete removes a key that has lately had that version. It names the version only after a try that may have taken
 // effect, since a key that is replaced all the time could not be removed otherwise.
 func (b *Bucket) Delete(ctx context.Context, key string, seen Version) error {
+	return b.delete(ctx, key, seen, false)
+}
+
+// Withdraw removes a key only if it has that version.
+func (b *Bucket) Withdraw(ctx context.Context, key string, made Version) error {
+	return b.delete(ctx, key, made, true)
+}
+
+func (b *Bucket) delete(ctx context.Context, key string, seen Version, onlySeen bool) error {
 	// A folder's marker has nothing that a later one could have inherited, so it is enough that the one seen is gone.
 	gone := func(v Version) bool { return !v.Exists() || strings.HasSuffix(key, "/") }
 	c := change{key: key, tries: &tries{}, guarded: true, deletes: true, shows: gone}
 	return b.once(ctx, c, func(listen option) error {
 		input := &s3.DeleteObjectInput{Bucket: &b.name, Key: &key}
-		if c.tries.hasUnnamed() {
+		if onlySeen || c.tries.hasUnnamed() {
 			input.IfMatch = &seen.ID
 		}
 		_, err := b.client.DeleteObject(ctx, input, listen)
