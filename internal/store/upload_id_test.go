@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -68,4 +69,64 @@ func TestAnUploadWhoseKeyHasANULHidesNoOtherFromAListing(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Release 62376a93 began uploads of any key.
+func TestUploadsWhoseKeysHaveNULsAreListedInOrder(t *testing.T) {
+	run(t, func(f fixture) {
+		var all []object.Upload
+		for _, key := range []string{"a", "a\x00", "a\x00\x00", "a\x00\x00/", "a\x00/b", "a\x00/c", "a\x000", "a\x000\x00", "a\x000z", "a\x00z", "a\x00z\x00", "a/\x00", "b"} {
+			for range 2 {
+				time.Sleep(time.Second)
+				id, err := f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: key})
+				f.want(err, nil)
+				all = append(all, object.Upload{Key: key, ID: id})
+			}
+		}
+		for _, prefix := range []string{"", "a", "a\x00", "a\x000"} {
+			for _, delimiter := range []string{"", "/", "\x00", "0"} {
+				for limit := 1; limit <= 5; limit++ {
+					q := object.Query{Prefix: prefix, Delimiter: delimiter, Limit: limit}
+					want := listingOf(all, q)
+					if got := f.listUploads(q, len(want)); !slices.Equal(got, want) {
+						f.t.Fatalf("%#v gives\n%q, want\n%q", q, got, want)
+					}
+				}
+			}
+		}
+	})
+}
+
+// listingOf names each item that a query shows of some uploads, which are in order.
+func listingOf(uploads []object.Upload, q object.Query) (items [][2]string) {
+	for _, u := range uploads {
+		rest, shown := strings.CutPrefix(u.Key, q.Prefix)
+		if group, _, grouped := strings.Cut(rest, q.Delimiter); shown && grouped && q.Delimiter != "" {
+			items = append(items, [2]string{q.Prefix + group + q.Delimiter})
+		} else if shown {
+			items = append(items, [2]string{u.Key, u.ID})
+		}
+	}
+	return slices.Compact(items)
+}
+
+// listUploads goes through so many pages at most, and merges the uploads and the prefixes of each.
+func (f fixture) listUploads(q object.Query, pages int) (items [][2]string) {
+	for more := true; more && pages > 0; pages-- {
+		page, err := f.Uploads(f.t.Context(), f.b, q)
+		f.want(err, nil)
+		for _, u := range page.Items {
+			for ; len(page.Prefixes) > 0 && page.Prefixes[0] < u.Key; page.Prefixes = page.Prefixes[1:] {
+				items = append(items, [2]string{page.Prefixes[0]})
+			}
+			items = append(items, [2]string{u.Key, u.ID})
+		}
+		for _, prefix := range page.Prefixes {
+			items = append(items, [2]string{prefix})
+		}
+		q.After = page.Next
+		q.AfterUpload = page.NextUpload
+		more = page.Truncated
+	}
+	return items
 }

@@ -2,99 +2,28 @@ package catalog
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
-// List returns a page of a bucket's keys.
-func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) (object.Page[object.Version], error) {
-	base := versionKey(b.Name, "")
-	return listing[object.Version]{
-		base:  base,
-		hints: Listing{Groups: Groups{Offset: len(base) + len(q.Prefix), Delimiter: q.Delimiter}, Summaries: q.Summary && !q.Ages},
-		from:  base + q.After + "\x00",
-		name:  func(key string) (string, string) { return key, "" },
-		item: func(name string, record []byte) (object.Version, error) {
-			if q.Summary {
-				v, err := codec.Decode(record, summariseVersion)
-				if q.Ages && err == nil {
-					var whole object.Version
-					whole, err = codec.Decode(record, skimVersion)
-					v.Modified = whole.AgesFrom()
-				}
-				v.Key = name
-				return v, err
-			}
-			v, err := parseVersion(name, record)
-			return *v, err
-		},
-	}.page(ctx, c, b, q)
-}
-
-// ListUploads returns a page of a bucket's open uploads, by key and then by age.
-func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.Query) (object.Page[object.Upload], error) {
-	return listing[object.Upload]{
-		base: uploadsOf(b.Name),
-		from: uploadKey(b.Name, q.After, q.AfterUpload) + "\x00",
-		name: func(key string) (string, string) {
-			i := strings.LastIndexByte(key, 0)
-			return key[:i], key[i+1:]
-		},
-		item: func(_ string, record []byte) (object.Upload, error) {
-			u, err := codec.Decode(record, codeUploadRecord)
-			if q.Summary {
-				u.Attributes = object.Attributes{StorageClass: u.StorageClass}
-			}
-			return u, err
-		},
-	}.page(ctx, c, b, q)
-}
-
-// ListsInOrder reports whether an upload of a key sorts after the uploads of all lesser keys. A record's name has a NUL
-// between the key and the id, and every id begins with a 0. So after a NUL of its own, a key must go on with more than that.
-func ListsInOrder(key string) bool {
-	return !slices.ContainsFunc(strings.Split(key, "\x00")[1:], func(rest string) bool { return rest < "1" })
-}
-
-// listing is what differs between listing keys and listing uploads.
-type listing[T any] struct {
-	base  string // of every catalog key in the bucket
-	from  string // the first catalog key beyond the query's marker
-	hints Listing
-	name  func(keyWithoutBase string) (name, upload string)
-	item  func(name string, record []byte) (T, error)
-}
-
-// page returns one page of a listing. Keys with a common prefix count as one item, and all but the first are skipped.
-func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q object.Query) (page object.Page[T], err error) {
-	limit := min(q.Limit, object.MaxPage)
-	first := l.hints
-	first.Bucket = b.Name
-	first.Range = under(l.base + q.Prefix)
-	first.Limit = max(limit, 0) + 1
-	if q.After != "" {
-		first.From = max(first.From, l.from)
-		first.Limit++ // the first key may belong to the group with which the last page ended
-	}
+// List returns a page of a bucket's keys. Those with a common prefix count as one item, and all but the first are skipped.
+func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) (page object.Page[object.Version], _ error) {
+	base, limit := versionKey(b.Name, ""), min(q.Limit, object.MaxPage)
+	first := firstListing(b, base, q)
+	first.Groups = Groups{Offset: len(base) + len(q.Prefix), Delimiter: q.Delimiter}
+	first.Summaries = q.Summary && !q.Ages
 	keys, err := c.beginListing(ctx, b, first)
 	if err != nil || limit <= 0 {
 		return page, err
 	}
-	// The last page may have ended with a group of uploads that an earlier release has begun, and that sort before a lesser key's.
-	cameEarly := q.Delimiter != "" && strings.HasSuffix(q.After, q.Delimiter) && !ListsInOrder(q.After+"1")
-	var last, lastUpload string
+	var last string
 	for p, ok := keys.next(ctx); ok; p, ok = keys.next(ctx) {
-		name, upload := l.name(p.Key[len(l.base):])
-		// The range is only a bound for uploads, whose names run on into their ids.
-		if !strings.HasPrefix(name, q.Prefix) || q.AfterUpload == "" && name <= q.After && !cameEarly {
-			continue
-		}
+		name := p.Key[len(base):]
 		group, grouped := commonPrefix(name, q)
 		if grouped {
-			keys.seek(under(l.base + group).To)
+			keys.seek(under(base + group).To)
 			if group <= q.After {
 				continue
 			}
@@ -102,24 +31,45 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 		if len(page.Items)+len(page.Prefixes) == limit {
 			page.Truncated = true
 			page.Next = last
-			page.NextUpload = lastUpload
 			break
 		}
 		if grouped {
 			page.Prefixes = append(page.Prefixes, group)
 			last = group
-			lastUpload = ""
 			continue
 		}
-		item, err := l.item(name, p.Value)
+		v, err := listedVersion(p.Value, q)
 		if err != nil {
 			return page, err
 		}
-		page.Items = append(page.Items, item)
+		v.Key = name
+		page.Items = append(page.Items, v)
 		last = name
-		lastUpload = upload
 	}
 	return page, keys.err
+}
+
+// firstListing asks for the records under base whose names go on beyond the query's marker.
+func firstListing(b object.BucketRef, base string, q object.Query) Listing {
+	first := Listing{Bucket: b.Name, Range: under(base + q.Prefix), Limit: max(min(q.Limit, object.MaxPage), 0) + 1}
+	if q.After != "" {
+		first.From = max(first.From, base+q.After+"\x00")
+		first.Limit++ // the first key may belong to the item with which the last page ended
+	}
+	return first
+}
+
+func listedVersion(record []byte, q object.Query) (object.Version, error) {
+	if !q.Summary {
+		return codec.Decode(record, codeVersion)
+	}
+	v, err := codec.Decode(record, summariseVersion)
+	if q.Ages && err == nil {
+		var whole object.Version
+		whole, err = codec.Decode(record, skimVersion)
+		v.Modified = whole.AgesFrom()
+	}
+	return v, err
 }
 
 func commonPrefix(name string, q object.Query) (string, bool) {
