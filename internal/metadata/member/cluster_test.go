@@ -165,6 +165,8 @@ type node struct {
 	settings
 	process *exec.Cmd
 	cut     atomic.Bool
+	// smallMTU makes each of its connections fall silent at its first large read.
+	smallMTU atomic.Bool
 }
 
 func startCluster(t *testing.T, adjust ...func(*settings)) *cluster {
@@ -397,6 +399,10 @@ func (c *cluster) forward(in net.Conn, to *node) {
 		defer dst.Close()
 		for buffer := make([]byte, 32<<10); ; {
 			n, err := src.Read(buffer)
+			if n > 1400 && (from.smallMTU.Load() || to.smallMTU.Load()) {
+				_, _ = io.Copy(io.Discard, src)
+				return
+			}
 			for (from.cut.Load() || to.cut.Load()) && c.t.Context().Err() == nil {
 				time.Sleep(10 * time.Millisecond)
 			}
