@@ -1,6 +1,6 @@
 # Instances that were silent during an eviction brought the object back
 
-**State:** fixed, but for one case. **Found by:** two testers.
+**State:** fixed. **Found by:** two testers.
 
 **How it showed.** `mayfly evict` exited with 0 while six instances, or one of two hosts, were paused. After the gateway had died, the shard's next owner adopted those instances. They served short ranges, or the whole object, while the bucket was cut off.
 
@@ -16,6 +16,6 @@
 
 **Cost.** An eviction waits for one write of that record, up to 0.3 s. An owner that takes over within 15 minutes of one starts cold on the instances that the record lacks. An earlier release ignores the field.
 
-**Left.** [A rebuilt catalog has no such record](rebuilt-catalog-forgets-an-eviction.md).
+A rebuilt catalog has no such record, so [the bucket has the mark too](rebuilt-catalog-forgets-an-eviction.md).
 
 **Test.** `TestNoLaterOwnerTakesAnEvictedStripeFromAStray` in `internal/fleet/pool`.

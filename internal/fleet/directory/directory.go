@@ -271,7 +271,7 @@ func (s *shard) evict(ctx context.Context, st stripe.Stripe) (struct{}, error) {
 	for deadline := time.Now().Add(evictionWait); ; {
 		var gone bool
 		s.with(func(p *pool.Pool, now time.Duration) {
-			gone = p.Evicted(now, st) && p.IsOnRecord(s.recorded) && !s.pinMayBeOnRecord(st.ID)
+			gone = p.Evicted(now, st) && p.IsOnRecord(s.recorded) && s.offeredEviction && !s.pinMayBeOnRecord(st.ID)
 		})
 		if gone {
 			return struct{}{}, nil

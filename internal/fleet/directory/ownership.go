@@ -135,6 +135,7 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 		})
 	}
 	handoff.Pins = pins
+	handoff.Evicted = handoff.Evicted || hasMark(pins, evictionMark())
 	if firstOwnerEver {
 		handoff.Complete = true
 	}

@@ -80,6 +80,13 @@ func (s *shard) overruleCopy(id stripe.ID) {
 // copyUnread stands in the catalog's record while the copy is still to be read. No release pins it, since it is not valid.
 func copyUnread() stripe.Stripe { return stripe.Stripe{Size: 1} }
 
+// evictionMark stands in the copy for Handoff.Evicted, which a rebuilt catalog has lost. It is not valid either.
+func evictionMark() stripe.Stripe { return stripe.Stripe{Size: 2} }
+
+func hasMark(pins []pool.Pin, mark stripe.Stripe) bool {
+	return slices.ContainsFunc(pins, func(pin pool.Pin) bool { return pin.Stripe == mark })
+}
+
 // withUnreadCopy adds to a record's pins what lets the next owner read the copy in this one's place: the mark, and
 // an ended pin for each stripe about which the copy is out of date.
 func withUnreadCopy(pins []pool.Pin, newerThanCopy map[stripe.ID]bool) []pool.Pin {
@@ -97,7 +104,7 @@ func withUnreadCopy(pins []pool.Pin, newerThanCopy map[stripe.ID]bool) []pool.Pi
 
 // newerThanCopyIn is the inverse of withUnreadCopy.
 func newerThanCopyIn(recorded []pool.Pin) map[stripe.ID]bool {
-	if !slices.ContainsFunc(recorded, func(pin pool.Pin) bool { return pin.Stripe == copyUnread() }) {
+	if !hasMark(recorded, copyUnread()) {
 		return nil
 	}
 	newer := map[stripe.ID]bool{}

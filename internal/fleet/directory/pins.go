@@ -36,6 +36,7 @@ type pinsVersion struct {
 	ofPool     [2]int
 	copyUnread bool
 	overruled  int
+	evicted    bool
 }
 
 // recordPins saves the pins whenever they have changed.
@@ -50,7 +51,8 @@ func (s *shard) recordPins() {
 		var taken time.Duration
 		s.with(func(p *pool.Pool, now time.Duration) {
 			taken = now
-			version = pinsVersion{p.PinsVersion(), !adopted, len(s.newerThanCopy)}
+			version = pinsVersion{p.PinsVersion(), !adopted, len(s.newerThanCopy), p.DistrustsStrays()}
+			s.offeredEviction = s.offeredEviction && version.evicted
 			if version != saved || version != copied {
 				pins = p.Pins(now, mostSavedPins)
 			}
@@ -65,11 +67,17 @@ func (s *shard) recordPins() {
 		pause = saveGap + time.Duration(len(record))*time.Second/pinBytesPerSecond
 		// The copy comes first, so that it is there when the operator is answered. If it fails, it is tried again.
 		if version != copied {
-			if adopted && copier.write(s.ctx, record) == nil {
+			if version.evicted {
+				pins = append(pins, pool.Pin{Stripe: evictionMark()})
+			}
+			if adopted && copier.write(s.ctx, encodePins(pins, time.Now())) == nil {
 				copied = version
 			} else {
 				pause = max(pause, time.Second)
 			}
+			s.mu.Lock()
+			s.offeredEviction = version.evicted
+			s.mu.Unlock()
 		}
 		if version == saved {
 			continue

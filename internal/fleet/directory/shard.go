@@ -43,6 +43,8 @@ type shard struct {
 	// recordedPins has the pins that the catalog's record may name. Until this owner has saved one, it has those inherited.
 	recordedPins pinEnds
 	savedPins    bool
+	// offeredEviction means that the bucket has the evictionMark, or has failed to take it. An eviction must end in an outage too.
+	offeredEviction bool
 	// unsavedPins says when those pins were made that no save has taken in yet.
 	unsavedPins map[stripe.ID]time.Duration
 	// newerThanCopy is nil unless the bucket's copy of the pins is still to be read. It has the stripes that

@@ -61,6 +61,9 @@ func (p *Pool) IsOnRecord(saved Handoff) bool {
 	return saved.Evicted && !slices.ContainsFunc(saved.Instances, func(k Known) bool { return !slices.Contains(current, k) })
 }
 
+// DistrustsStrays is what Handoff.Evicted would say.
+func (p *Pool) DistrustsStrays() bool { return p.now < p.distrustUntil }
+
 // purge has an instance called at the next tick, if it is due to drop a chunk of the stripe.
 func (p *Pool) purge(in *instance, id stripe.ID) {
 	ofStripe := func(c stripe.ChunkID) bool { return c.Stripe == id }

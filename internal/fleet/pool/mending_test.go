@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
@@ -101,13 +100,11 @@ func TestNoOwnerOfARebuiltCatalogTakesAnEvictedStripeFromAStray(t *testing.T) {
 		t.Fatal("the eviction is incomplete")
 	}
 	w.pauseAll(false)
-	w.takeOver(pool.Handoff{}, 2)
+	w.takeOver(pool.Handoff{Evicted: w.pool.DistrustsStrays()}, 2) // which is all that the bucket keeps
 	w.advance(time.Minute)
-	var failure error
 	if n := w.holding(w.known[0]); n > 0 {
-		failure = fmt.Errorf("%d instances hold the evicted stripe", n)
+		t.Errorf("%d instances hold the evicted stripe", n)
 	}
-	knownissue.Expect(t, "bugs/rebuilt-catalog-forgets-an-eviction.md", failure)
 }
 
 func TestARestoreThatAnEvictionOvertakesPlacesNothing(t *testing.T) {

@@ -143,7 +143,7 @@ func New(cfg Config, term wire.Generation, handoff Handoff, seed uint64) *Pool {
 
 // Handoff returns what a successor would need now.
 func (p *Pool) Handoff() Handoff {
-	l := Handoff{Complete: !p.mayHaveStrays(), Evicted: p.now < p.distrustUntil}
+	l := Handoff{Complete: !p.mayHaveStrays(), Evicted: p.DistrustsStrays()}
 	for in := range p.instances {
 		if in.distrusted {
 			l.Complete = false
