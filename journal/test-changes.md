@@ -2644,3 +2644,4 @@ Two checks stand against their change: the promise to slow clocks is weaker than
 - The pinned commands have `SetBucketIf` as their last, in place of `agedCopy`, which no release has sent. The bytes of all others are the same.
 - The tests of forgotten dates call `DatesSince` with the gap added to the date, in place of `SignedLater`.
 - `TestACopyOfAStoreThatOnlyAnEarlierReleaseHasOpenedPauses` also makes the call that members without notes make, and `TestAGatewayThatStartsDuringALeapDatesNoWriteAhead` has a member that saw the leap begin. Without those, each demanded what nothing in the bucket can tell.
+- `TestNoOwnerOfARebuiltCatalogTakesAnEvictedStripeFromAStray` gives the new pool the one mark that the bucket now keeps, and a test in `directory` shows that it gets there. `TestAUserWhoIsPutBackRevivesNoExpiringKey` starts its gateways with the note of removals, as a real one starts.

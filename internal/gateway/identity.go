@@ -9,6 +9,8 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/witness"
 )
@@ -35,7 +37,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if inCatalog.ID == "" {
 		return nil
 	}
-	g.adoptClock(ctx) // before anything can be dated
+	g.catchUp(ctx, inCatalog)
 	admit := sync.OnceFunc(func() {
 		g.catalog.Expect(inCatalog.Tag())
 		g.storeTag.Store(inCatalog.Tag())
@@ -75,14 +77,18 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	return g.inquiry().Watch(ctx, inBucket)
 }
 
-// adoptClock learns from a member whether the bucket's clock is amid a leap. Without an answer, the gateway believes the bucket.
-func (g *gateway) adoptClock(ctx context.Context) {
+// catchUp learns, before the gateway serves, what it would know had it been running: whether the bucket's clock is amid a leap,
+// and which users have been removed. It must not keep the gateway from serving, so without an answer it does nothing.
+func (g *gateway) catchUp(ctx context.Context, store identity.Store) {
 	const limit = 2 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if memory, err := g.etcd.ClockMemory(ctx); err == nil {
 		g.clock.Adopt(memory)
 	}
+	records := catalog.New(remotekv.New(g.etcd)) // the gateway's own answers nothing until it is admitted
+	records.Expect(store.Tag())
+	_ = g.s3.Users().Revocations.Recall(ctx, records.Notes) // or else Share reads them later
 }
 
 func (g *gateway) witnesses() witness.Gateway {

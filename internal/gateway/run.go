@@ -80,6 +80,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.watchSpeed))
 	parts.Go(g.onceAdmitted(ctx, g.keepDefending))
 	parts.Go(g.onceAdmitted(ctx, g.shareKMSUse))
+	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.s3.Users().Revocations.Share(ctx, g.store) }))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })

@@ -1,23 +1,89 @@
 package s3api_test
 
 import (
-	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/s3api"
 )
 
+// sharing starts a gateway that issues keys, and shares the removals of users as a real one does.
+func (s *site) sharing(adjust ...func(*s3api.Config)) client {
+	c := s.gateway(append(adjust, issuesKeys)...)
+	revocations := c.server.Users().Revocations
+	must(s.t, revocations.Recall(s.t.Context(), s.store.Notes))
+	var running sync.WaitGroup
+	running.Go(func() { _ = revocations.Share(s.t.Context(), s.store) })
+	s.t.Cleanup(running.Wait)
+	return c
+}
+
+func (c client) readsUsers(text string) {
+	c.server.Users().Update([]byte(text), nil, time.Now())
+}
+
+const (
+	onlyBob   = `[{"name": "bob", "access_key": "bob", "secret_key": "bob-secret"}]`
+	adaAndBob = `[{"name": "ada", "access_key": "ada", "secret_key": "ada-secret"}, {"name": "bob", "access_key": "bob", "secret_key": "bob-secret"}]`
+)
+
+func withoutAda(c *s3api.Config) { c.Users = c.Users[1:] }
+
 func TestAUserWhoIsPutBackRevivesNoExpiringKey(t *testing.T) {
-	var failure error
+	for name, removeAndPutBack := range map[string]func(*site, client) client{
+		"at a running gateway": func(_ *site, c client) client {
+			c.readsUsers(onlyBob)
+			c.readsUsers(adaAndBob)
+			return c
+		},
+		"with a restart for the return": func(s *site, c client) client {
+			c.readsUsers(onlyBob)
+			time.Sleep(time.Second)
+			return s.sharing()
+		},
+		"with a restart for each": func(s *site, _ client) client {
+			s.sharing(withoutAda)
+			time.Sleep(time.Second)
+			return s.sharing()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, _ := withBucket(t)
+				first := s.sharing()
+				issued, bobs := first.assume(""), first.as("bob").assume("")
+				time.Sleep(time.Second)
+				now := removeAndPutBack(s, first)
+				issued.at(now).do("GET /bkt", "").is("403 InvalidAccessKeyId")
+				now.assume("").do("GET /bkt", "").is("200")
+				bobs.at(now).do("GET /", "").is("200")
+			})
+		})
+	}
+}
+
+func TestNeitherAFileThatIsBehindNorABrokenOneEndsAKeyForGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, ada := withBucket(t, issuesKeys)
-		issued := ada.assume("")
-		issued.at(s.gateway(issuesKeys, func(c *s3api.Config) { c.Users = c.Users[1:] })).do("GET /bkt", "").is("403 InvalidAccessKeyId")
-		if _, err := issued.at(s.gateway(issuesKeys)).sts().GetCallerIdentity(t.Context(), nil); err == nil {
-			failure = errors.New("a revoked key works again")
+		s, _ := withBucket(t)
+		ahead, behind := s.sharing(), s.sharing(withoutAda)
+		time.Sleep(time.Second)
+		issued := ahead.assume("")
+		time.Sleep(time.Second)
+		issued.at(behind).do("GET /bkt", "").is("403 InvalidAccessKeyId")
+		behind.as("bob").assume("") // which has it read the note
+		time.Sleep(time.Second)
+		behind.readsUsers(adaAndBob)
+		for range 2 {
+			time.Sleep(time.Minute)
+			ahead.readsUsers(onlyBob + "{")
+		}
+		issued.do("GET /bkt", "").is("403 InvalidAccessKeyId")
+		ahead.readsUsers(adaAndBob)
+		time.Sleep(time.Second)
+		for _, gateway := range []client{ahead, behind, s.sharing()} {
+			issued.at(gateway).do("GET /bkt", "").is("200")
 		}
 	})
-	knownissue.Expect(t, "bugs/restored-user-revives-expiring-keys.md", failure)
 }

@@ -210,7 +210,7 @@ func New(config Config) (*Server, error) {
 		return nil, errors.New("s3api: Config.AllowWrite and Config.KMS are required")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	usersFile, err := users.NewFile(config.Users, config.Logger)
+	usersFile, err := users.NewFile(config.Users, config.Sessions.Secret, config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -227,7 +227,7 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		buckets:    buckets,
 		access:     access.NewRules(usersFile, config.Sessions, config.AllowPublicACLs),
-		sts:        sts.New(config.Sessions, config.Logger),
+		sts:        sts.New(config.Sessions, usersFile.Revocations, config.Logger),
 		kms:        kms.NewGuard(config.KMS, config.Clock),
 		encryption: kms.Offer{Default: config.DefaultEncryption},
 		config:     config,

@@ -48,7 +48,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A part of a linked upload gets 503 if its client pauses for 20 s](paused-linked-part-fails.md)
 - [Paused tasks, and a linked key's first read, kept reads at a full gateway](reads-that-could-not-spill.md)
 - [In a link's outage, pages' warm reads got 503 or stalled](pages-wait-for-a-links-cors-rules.md)
-- [After a rebuild of the catalog, an instance that missed an eviction can serve the object](rebuilt-catalog-forgets-an-eviction.md)
+- [After a rebuild of the catalog, an instance that had missed an eviction could serve the object](rebuilt-catalog-forgets-an-eviction.md)
 - [A copy that 505ead59 had refused puts its sound target in doubt at a rebuild](refused-copy-is-doubted-at-an-upgrade.md)
 - [Opening a backup could erase the only copy of its objects](opened-backup-expires-its-objects.md)
 - [Commands erased or overwrote files and objects that they had not made](commands-erase-what-they-did-not-make.md)
@@ -689,7 +689,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [If a gateway started while the bucket's clock was minutes ahead, `aws s3 sync` could skip an edit](start-in-a-leap-hides-edits.md)
 - [Two `mayfly expire` commands at once could lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
 - [`mayfly expire` previewed an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)
-- [Putting a removed entry back into the users file revives the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
+- [Putting a removed entry back into the users file revived the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
 - [The admin port did not limit guesses at its password](logins-are-not-rate-limited.md)
 - [A host could join a gateway under another host's id](host-joins-under-anothers-id.md)
 - [Crowds of copies in parts, of Completes that store copied parts, or of HEADs of an object with thousands of parts take a small gateway past its memory limit](copies-and-lookups-pass-the-memory-limit.md)
@@ -722,5 +722,5 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Lifecycle rules ran on a plain copy of a store whose catalog this release had never rebuilt](copy-of-an-upgraded-store-runs-its-rules.md)
 - [One user's many expiring keys can fill the leader's queue](scoped-keys-fill-the-leaders-queue.md)
 - [A gateway whose listings alone fail keeps the upkeep](upkeep-stays-without-listings.md)
-- [A leader whose links to the other members lose large packets stops all writes](leader-that-loses-large-packets-stays.md)
+- [A leader whose links to the other members lost large packets stopped all writes](leader-that-loses-large-packets-stays.md)
 - [What the fixes after 62376a93 left open, without a test](left-by-the-fixes.md)

@@ -51,7 +51,7 @@ func userEntry(random *rand.Rand, id string) map[string]any {
 }
 
 func usersFollower(t *testing.T) func(string) ([]string, error) {
-	file, err := users.NewFile([]users.User{{Name: "a", AccessKey: "a", SecretKey: "a"}}, slog.New(slog.DiscardHandler))
+	file, err := users.NewFile([]users.User{{Name: "a", AccessKey: "a", SecretKey: "a"}}, "", slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

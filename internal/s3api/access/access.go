@@ -90,7 +90,7 @@ func (c Caller) Claim(accessKey, token string, now time.Time) (_ Caller, known b
 	if !now.Before(s.EndUnder(int64(from.Role.MaxSeconds))) {
 		return Caller{}, true, apierr.New(http.StatusBadRequest, "ExpiredToken", "The provided token has expired.")
 	}
-	if !stands {
+	if !stands || c.rules.users.Revocations.RemovedSince(s.Grantor, s.IssuedAt()) {
 		return Caller{}, true, s3err.GetInvalidAccessKeyIdErr(accessKey)
 	}
 	c.User = from.User

@@ -7,6 +7,7 @@
 package session
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -38,7 +39,12 @@ type Session struct {
 	SecretKey string    `cbor:"7,keyasint"`
 	// Issued is in Unix seconds. It is 0 in the token of a release that did not record it.
 	Issued int64 `cbor:"8,keyasint"`
+	// Ordered places the key among the removals of its grantor, in Unix milliseconds. It is 0 in a token of release 62376a93.
+	Ordered int64 `cbor:"9,keyasint"`
 }
+
+// IssuedAt is the time to compare with those removals.
+func (s *Session) IssuedAt() time.Time { return time.UnixMilli(cmp.Or(s.Ordered, s.Issued*1000)) }
 
 // EndUnder returns when the key expires, if its role now allows so many seconds. 0 is no limit.
 func (s *Session) EndUnder(maxSeconds int64) time.Time {

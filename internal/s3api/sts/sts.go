@@ -34,7 +34,6 @@ import (
 // These limits are Amazon's. With them, a token leaves most of S3's 8 KiB of headers free.
 const (
 	defaultSession  = time.Hour
-	longestSession  = 12 * time.Hour
 	maxPolicyBytes  = 2048
 	maxSubjectBytes = 255
 	maxBody         = 32 << 10 // a web identity token may have 20,000 characters
@@ -43,14 +42,15 @@ const (
 // Service issues the expiring keys of one gateway.
 type Service struct {
 	sessions      session.Sealer
+	revocations   *users.Revocations
 	logger        *slog.Logger
 	webIdentities webidentity.Verifier
 	webRefusals   rate.Sometimes // strangers cause them, so only some are logged
 }
 
 // New returns a Service that seals its keys with sessions.
-func New(sessions session.Sealer, logger *slog.Logger) *Service {
-	return &Service{sessions: sessions, logger: logger, webRefusals: rate.Sometimes{Interval: time.Second}}
+func New(sessions session.Sealer, revocations *users.Revocations, logger *slog.Logger) *Service {
+	return &Service{sessions: sessions, revocations: revocations, logger: logger, webRefusals: rate.Sometimes{Interval: time.Second}}
 }
 
 // Request is a call that has been read, and whose signature is still to be checked.
@@ -230,7 +230,7 @@ func (c *call) issue(form url.Values, from users.Grantor, s session.Session) (ou
 		return out, errValidation("RoleSessionName must have up to 64 letters, digits or characters of _+=,.@-")
 	}
 	seconds, err := strconv.ParseInt(cmp.Or(form.Get("DurationSeconds"), strconv.Itoa(int(defaultSession.Seconds()))), 10, 32)
-	if err != nil || seconds < 1 || seconds > int64(longestSession.Seconds()) {
+	if err != nil || seconds < 1 || seconds > int64(users.LongestSession.Seconds()) {
 		return out, errValidation("DurationSeconds must be from 1 to 43200.")
 	}
 	seconds = min(seconds, cmp.Or(int64(from.Role.MaxSeconds), seconds))
@@ -245,6 +245,7 @@ func (c *call) issue(form url.Values, from users.Grantor, s session.Session) (ou
 			return out, errMalformedPolicy(err.Error())
 		}
 	}
+	s.Ordered = c.revocations.Issue(from.Fingerprint, time.Now()).UnixMilli()
 	out.AssumedRoleUser.Arn, out.AssumedRoleUser.ID = assumedRole(&s)
 	out.Credentials, err = c.sessions.Issue(s)
 	c.answer = Answer{IssuedKey: out.Credentials.AccessKeyID, Session: &s, IssuedFrom: from.User}

@@ -43,18 +43,21 @@ func firstKeyring(users []User) (*Keyring, error) {
 
 // File holds the keys that are in force, as the users file changes.
 type File struct {
+	Revocations *Revocations
+
 	logger   *slog.Logger
 	keyring  atomic.Pointer[Keyring]
 	follower *rightsfile.Follower[User]
 }
 
-// NewFile returns a File that starts with the given users.
-func NewFile(users []User, logger *slog.Logger) (*File, error) {
+// NewFile returns a File that starts with the given users. The secret is the one that seals expiring keys.
+func NewFile(users []User, secret string, logger *slog.Logger) (*File, error) {
 	keys, err := firstKeyring(users)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{logger: logger}
+	f := &File{Revocations: newRevocations(secret), logger: logger}
+	f.Revocations.follow(keys, time.Now())
 	f.keyring.Store(keys)
 	f.follower = rightsfile.NewFollower(users, rightsfile.Rights[User]{Replace: f.replace, Restrict: f.restrict, Suspend: f.suspend})
 	return f, nil
@@ -80,6 +83,7 @@ func (f *File) replace(_ context.Context, users []User) error {
 		return err
 	}
 	f.keyring.Store(keys)
+	f.Revocations.follow(keys, time.Now())
 	f.logger.Info("read the users file", "keys", len(users))
 	return nil
 }

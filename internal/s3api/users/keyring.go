@@ -18,7 +18,7 @@ import (
 // Keyring is one version of the users file, checked and indexed. It never changes.
 //
 // Expiring keys and tickets are stored nowhere, so they cannot be revoked one by one. Each
-// carries the fingerprint of its grantor instead, and is honoured only while the keyring has that.
+// carries the fingerprint of its grantor instead, and is honoured only while the keyring has that (but see Revocations).
 type Keyring struct {
 	users    map[string]User          // by access key
 	weights  map[string]float64       // of every account, by name
