@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -30,17 +31,24 @@ func TestADeadLeaderIsReplacedBeforeRaftWouldMissIt(t *testing.T) {
 	t.Errorf("the elections took %v", took)
 }
 
+// A large write through a follower never reaches the leader. One through the leader leaves it with an entry that no follower can get.
 func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
-	c := startCluster(t)
-	leader, second, third := c.roles()
-	c.nodes[leader].smallMTU.Store(true)
-	client := c.client(second, third)
-	write := func(through *memberclient.Client) bool {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := through.Put(ctx, "large", strings.Repeat("x", 3000))
-		return err == nil
+	for _, hasEntry := range []bool{false, true} {
+		t.Run(fmt.Sprint("with an entry: ", hasEntry), func(t *testing.T) {
+			c := startCluster(t)
+			leader, second, third := c.roles()
+			c.nodes[leader].smallMTU.Store(true)
+			write := func(through *memberclient.Client) bool {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, err := through.Put(ctx, "large", strings.Repeat("x", 3000))
+				return err == nil
+			}
+			if hasEntry {
+				write(c.client(leader))
+			}
+			followers := c.client(second, third)
+			c.await("a large write succeeds", func() bool { return write(followers) })
+		})
 	}
-	write(c.client(leader)) // whose entry no follower can get
-	c.await("a large write succeeds", func() bool { return write(client) })
 }

@@ -164,7 +164,7 @@ func (l *incarnation) startVotersDuties(ctx context.Context, s *server, duties *
 	duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.dropHistory(ctx, s) }) })
 	duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.publishLoss(ctx, s) }) })
 	duties.Go(func() { l.yieldWhileSlow(ctx, s) })
-	duties.Go(func() { l.yieldWhileStuck(ctx, s) })
+	duties.Go(func() { l.yieldWithoutLargePackets(ctx, s) })
 	duties.Go(func() { s.campaignEarly(ctx) })
 	duties.Go(func() { l.endAlarms(ctx, s) })
 	duties.Go(func() { l.sweep(ctx, s) })

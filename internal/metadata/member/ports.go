@@ -70,6 +70,10 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		m.serveTrial(w, r)
 		return
 	}
+	if r.URL.Path == echoPath && r.Method == http.MethodPost {
+		serveEcho(w, r)
+		return
+	}
 	switch strings.TrimPrefix(r.URL.Path, rpc.PathPrefix) {
 	case string(witnessCall), string(leaderCall), string(copyCall), string(saveCall), string(noteCall):
 		m.peerCalls.ServeHTTP(w, r)
