@@ -258,7 +258,8 @@ func TestTheCheckerCatches(t *testing.T) {
 			"if !now.Before(s.EndUnder(int64(from.Role.MaxSeconds))) {", "if false {"},
 			expiringRun, validate.RuleKeysRefused},
 		{"a revoked key that goes on working", bug{"internal/s3api/users/file.go",
-			"f.keyring.Store(keys)\n\tf.logger", "for id, g := range f.keyring.Load().grantors { keys.grantors[id] = g }; f.keyring.Store(keys)\n\tf.logger"},
+			"f.Revocations.follow(keys, time.Now())\n\tf.keyring.Store(keys)\n\tf.logger",
+			"for id, g := range f.keyring.Load().grantors { keys.grantors[id] = g }; f.Revocations.follow(keys, time.Now()); f.keyring.Store(keys)\n\tf.logger"},
 			expiringRun, validate.RuleKeysRefused},
 		{"an expiring key that only its own gateway knows", bug{"internal/s3api/session/session.go",
 			`func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret,`, `var own = rand.Text()

@@ -82,8 +82,8 @@ func (f *File) replace(_ context.Context, users []User) error {
 	if err != nil {
 		return err
 	}
-	f.keyring.Store(keys)
 	f.Revocations.follow(keys, time.Now())
+	f.keyring.Store(keys)
 	f.logger.Info("read the users file", "keys", len(users))
 	return nil
 }
