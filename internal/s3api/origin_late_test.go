@@ -91,3 +91,14 @@ func TestAnEchoExcusesSeveralKeysUntilOneIsWrittenAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeldWriteOfAClockThatIsASecondAheadUndoesNoLaterCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		held := c.signedAt(time.Now().Add(time.Second), "PUT /bkt/k", "given up")
+		time.Sleep(2 * time.Second)
+		c.sendAlone(c.signedAt(time.Now().Add(time.Second), "DELETE /bkt/k", "")).is("204")
+		time.Sleep(time.Second)
+		c.sendAlone(held).is("503 ServiceUnavailable")
+	})
+}

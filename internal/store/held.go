@@ -35,7 +35,6 @@ func rivalsOf(dates []uint64) Rivals {
 
 // dates is what a request is judged by. Its times are in Unix seconds.
 type dates struct {
-	signer uint64
 	// sent is signed, or a later time that NoteSentAt gave.
 	signed, sent, arrived int64
 	// heard are the writes that the request is known to follow, and lateFor those for which it was refused.
@@ -49,11 +48,9 @@ func (d dates) prompt() bool { return d.arrived-d.sent < catalog.ClearlyLater &&
 
 // recorded returns the origin under which the log notes the request as a write of the given date.
 func (d dates) recorded(o catalog.Origin, date int64) catalog.Origin {
-	o.Signer = d.signer
-	o.Signed = uint64(min(date, d.arrived))
+	o.Signed = uint64(min(date, d.arrived+catalog.ClearlyLater-1))
 	if d.early() {
-		o = o.FromAFastClock()
-		o.Signed = uint64(min(date, d.arrived+mostLead))
+		o.Lead = uint64(min(date, d.arrived+mostLead)) - o.Signed
 	}
 	return o
 }
@@ -94,7 +91,7 @@ func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
 	}
 	w.dateChecked = true
 	ops = slices.DeleteFunc(slices.Concat(ops, w.sources), func(op catalog.Op) bool { return op == nil })
-	others, err := w.store.catalog.DatesSince(ctx, catalog.Origin{Signer: d.signer, Signed: uint64(d.sent)}, ops)
+	others, err := w.store.catalog.DatesSince(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(d.sent)}, ops)
 	if err != nil || len(others) == 0 {
 		return err
 	}

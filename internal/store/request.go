@@ -41,7 +41,7 @@ type Write struct {
 // NewWrite begins a request that arrived at the given time. Its changes fail with object.ErrSuperseded
 // if the log shows, by its origin, that its client has gone on to a later request (catalog/origin.go).
 func (s *Store) NewWrite(client Client, origin catalog.Origin, arrived time.Time) *Write {
-	d := dates{signer: origin.Signer, signed: int64(origin.Signed), sent: int64(origin.Signed), arrived: arrived.Unix()}
+	d := dates{signed: int64(origin.Signed), sent: int64(origin.Signed), arrived: arrived.Unix()}
 	return &Write{store: s, client: client, origin: d.recorded(origin, d.signed), dates: d}
 }
 

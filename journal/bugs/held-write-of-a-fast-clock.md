@@ -6,17 +6,18 @@
 
 **Cause.** A write's date was recorded as no later than its arrival, so that a fast clock would hold up nobody. And a request that did not look late was compared with nothing.
 
-**Fix.** A request that arrives 2 s or more before its date is recorded with that whole date, under a second name for its signer. Every request that is not prompt, whether early or late, is compared with both names.
-A prompt one is still compared with nothing, so no wrong clock holds up a right one. The leader needs no change, and may be of 62376a93.
+**Fix.** A request that arrives 2 s or more before its date is also recorded with that whole date, under a second name for its signer. Its lead travels in the spare bits beside a flag, which a leader of 62376a93 ignores. Every request that is not prompt, whether early or late, is compared with both names.
+A prompt one is still compared with nothing, so no wrong clock holds up a right one.
 
 | option that lost | why |
 | --- | --- |
-| a second date in each command, or a second commit | The first changes the commands' format, and the second costs a trip. One date is enough, since the later of the two refuses all that the earlier would. |
+| a second commit for the second date | It costs a trip. |
+| only the whole date, under the second name | Built first. A tester showed that a gateway of 62376a93, which looks under the first name alone, then let a held write through during the upgrade. |
 | whole dates under the one name | A date in the future hides the prompt writes that follow it. An echo that was held up would then have undone those. |
 
 **What cannot be fixed.** A request that is held for as long as its clock's lead, give or take 2 s, is byte for byte a prompt one from a right clock. To refuse it, one fast clock would have to get all right ones refused for up to 15 minutes.
 
 **Cost.** A write by a fast clock reads the catalog once more. After it, a wrong clock that is less far ahead is refused that key, with the same access key, until it has passed that date or echoes the refusal.
-A gateway of 62376a93 does not look under the second name. So during the upgrade, a write that is held up on its way to an old gateway is not compared with a fast clock's write through a new one.
+The same tester found that a lead of about a second was still cut off, so that two dates which differed by two counted as differing by one. Such a date is now recorded whole.
 
-**Tests.** `TestAHeldWriteOfAFastClockUndoesNoLaterCallOfThatClock` and `TestAnEchoOfAFastClocksWritePassesItAndNoLaterOne` in `internal/s3api` fail without the fix.
+**Tests.** `TestAFastClocksWriteIsNotedByItsArrivalAndByItsDate` in `catalog`, and `TestAHeldWriteOfAFastClockUndoesNoLaterCallOfThatClock`, `TestAHeldWriteOfAClockThatIsASecondAheadUndoesNoLaterCall` and `TestAnEchoOfAFastClocksWritePassesItAndNoLaterOne` in `internal/s3api` fail without the fix.

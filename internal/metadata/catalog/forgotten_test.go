@@ -88,3 +88,16 @@ func (log *chain) deleteSigned(key string, o catalog.Origin) {
 	command.Fence = &catalog.Fence{Began: command.ID.Seen, Wanted: command.ID.Seen, Origin: o}
 	log.add(command)
 }
+
+// A gateway of release 62376a93 looks only for the first.
+func TestAFastClocksWriteIsNotedByItsArrivalAndByItsDate(t *testing.T) {
+	c, head := readyCatalog(t, memkv.New())
+	log := newChainOn(c, head)
+	log.deleteSigned("k", catalog.Origin{Signer: 7, Signed: firstDate, Lead: 60})
+	_, err := c.Apply(t.Context(), head, log.entries)
+	must(t, err)
+	dates, err := c.DatesSince(t.Context(), catalog.Origin{Signer: 7, Signed: firstDate - 8}, []catalog.Op{catalog.Delete{Bucket: bucket, Key: "k"}})
+	if err != nil || !slices.Equal(dates, []uint64{firstDate, firstDate + 60}) {
+		t.Errorf("the table has %d: %v", dates, err)
+	}
+}

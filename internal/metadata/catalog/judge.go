@@ -136,7 +136,7 @@ type preparedCommand struct {
 	// checked are the records of the fence that could refuse it, and raised those that it raises.
 	checked, raised []string
 	// signed are the places that note its signature's date.
-	signed []place
+	signed []dated
 	// unreadable is set once it is known to need records that are lost.
 	unreadable bool
 }
@@ -145,7 +145,7 @@ func (c Command) prepare() preparedCommand {
 	h := preparedCommand{Command: c, scope: c.Op.scope(), receipt: c.ID.receiptKey()}
 	if c.Fence != nil {
 		h.checked, h.raised = c.Fence.keys(h.scope)
-		h.signed = c.Fence.Origin.datePlaces(h.makes)
+		h.signed = c.Fence.Origin.datesToNote(h.makes)
 	}
 	return h
 }

@@ -42,10 +42,11 @@ type Origin struct {
 	// Call is a hash of the SDK's id for the call, of its user and of its target.
 	Call    uint64
 	Attempt uint64 // at that call, from 1
-	// Signer is a hash of who signed, and Signed is when, in Unix seconds. It is no later than the
-	// request's arrival, unless the origin is FromAFastClock.
+	// Signer is a hash of who signed, and Signed is when, in Unix seconds. It is at most a second after the
+	// request's arrival. If its date is clearly later than that, Lead has the rest.
 	Signer uint64
 	Signed uint64
+	Lead   uint64
 	// Guest means that only the bucket's ACL allows the request. Its gateway has read that after Wanted.
 	Guest bool
 }
@@ -55,7 +56,7 @@ func codeOrigin(c *codec.Coder, o *Origin) {
 	codec.Number(c, &o.Attempt)
 	codec.Number(c, &o.Signer)
 	codec.Number(c, &o.Signed)
-	c.Flag(&o.Guest)
+	c.Flagged(&o.Lead, &o.Guest) // where release 62376a93 reads only the flag
 }
 
 // place is where a table keeps the rank of a name: an attempt's number, or a date.
@@ -149,6 +150,16 @@ func (s *state) raiseRank(p place, rank uint64) {
 
 func (o Origin) attemptPlace() place { return placeOf(attemptKeys, o.Call, "") }
 
+// dated is a date, and the place for it.
+type dated struct {
+	place
+	date uint64
+}
+
+// whole is the origin of a fast clock with its whole date. That is kept a second time, as if another had signed, since
+// it lies in the future and would hide the writes that follow it by a right clock.
+func (o Origin) whole() Origin { return Origin{Signer: ^o.Signer, Signed: o.Signed + o.Lead} }
+
 func (o Origin) datePlaces(subjects []string) (places []place) {
 	if o.Signed == 0 {
 		return nil
@@ -157,6 +168,17 @@ func (o Origin) datePlaces(subjects []string) (places []place) {
 		places = append(places, placeOf(signedKeys, o.Signer, subject))
 	}
 	return places
+}
+
+// datesToNote returns what the table must keep of a write of some subjects.
+func (o Origin) datesToNote(subjects []string) (dates []dated) {
+	for _, p := range o.datePlaces(subjects) {
+		dates = append(dates, dated{p, o.Signed})
+	}
+	if o.Lead > 0 {
+		dates = append(dates, o.whole().datesToNote(subjects)...)
+	}
+	return dates
 }
 
 // isSuperseded reports whether a later attempt at the same call has been judged.
@@ -175,8 +197,8 @@ func (s *state) noteOrigin(c preparedCommand) {
 	if o.Attempt > 1 { // a first attempt supersedes nothing
 		s.raiseRank(o.attemptPlace(), o.Attempt)
 	}
-	for _, p := range c.signed {
-		s.noteDate(p, o.Signed)
+	for _, d := range c.signed {
+		s.noteDate(d.place, d.date)
 	}
 }
 
@@ -190,15 +212,8 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 	return p.rankIn(slots[0]) > o.Attempt, err
 }
 
-// FromAFastClock returns the origin of a request that has arrived clearly before its date. Such dates are kept
-// apart, as if another had signed. They lie in the future, and would hide the writes that follow them by a right clock.
-func (o Origin) FromAFastClock() Origin {
-	o.Signer = ^o.Signer
-	return o
-}
-
 // DatesSince returns the dates, from o's own on, of the writes that ops could undo and that the same signer has signed. There are two
-// for each subject, with and without FromAFastClock, and 0 stands for none. One that may have been forgotten is given as late as it may be.
+// for each subject, of which the second is a fast clock's, and 0 stands for none. One that may have been forgotten is given as late as it may be.
 func (c *Catalog) DatesSince(ctx context.Context, o Origin, ops []Op) ([]uint64, error) {
 	var subjects []string
 	for _, op := range ops {
@@ -206,5 +221,5 @@ func (c *Catalog) DatesSince(ctx context.Context, o Origin, ops []Op) ([]uint64,
 	}
 	slices.Sort(subjects)
 	subjects = slices.Compact(subjects)
-	return c.datesFrom(ctx, append(o.datePlaces(subjects), o.FromAFastClock().datePlaces(subjects)...), o.Signed)
+	return c.datesFrom(ctx, append(o.datePlaces(subjects), o.whole().datePlaces(subjects)...), o.Signed)
 }

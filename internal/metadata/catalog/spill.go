@@ -73,7 +73,7 @@ func (s *state) spill(r ranked, start uint64) {
 func (s *state) spillsOf(commands []preparedCommand) (keys []string) {
 	for _, h := range commands {
 		for _, p := range h.signed {
-			if _, dates := splitFloor(s.slotOf(p)); len(dates) == slotDepth {
+			if _, dates := splitFloor(s.slotOf(p.place)); len(dates) == slotDepth {
 				keys = append(keys, spillStartKey, place{name: dates[0].name}.spilledAround(dates[0].rank).slot)
 			}
 		}
