@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -18,6 +19,16 @@ const leastShed = 256 << 10
 
 // errShed is a full gateway's refusal. A flood gets thousands a second, so only the access log records them.
 var errShed = fmt.Errorf("the gateway is full: %w", s3err.GetAPIError(s3err.ErrSlowDown))
+
+// shedTemplate is the XML of errShed, with shedMark in place of the request's id.
+var shedTemplate = errorDocument(s3err.GetAPIError(s3err.ErrSlowDown), shedMark)
+
+const shedMark = "@"
+
+// shedDocument spares a flood the encoder, which allocates a sixth of all that a refusal does.
+func shedDocument(requestID string) []byte {
+	return bytes.Replace(shedTemplate, []byte(shedMark), []byte(requestID), 1)
+}
 
 // enter waits for the request's turn, or answers SlowDown at once.
 func (c *call) enter() error {

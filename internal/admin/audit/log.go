@@ -128,7 +128,7 @@ func (l *Log) Run(ctx context.Context) error {
 func (l *Log) writeWaiting() {
 	l.mu.Lock()
 	lines := l.waiting
-	l.waiting = nil
+	l.waiting = make([]byte, 0, len(lines)) // to grow by steps would allocate five times as much
 	l.lastTaken = time.Now()
 	l.mu.Unlock()
 

@@ -23,6 +23,7 @@ const (
 	payloadHeader = "X-Amz-Content-Sha256"
 	tokenHeader   = "X-Amz-Security-Token"
 	maxLifetime   = 7 * 24 * 60 * 60 // seconds, of a presigned URL
+	usualHeaders  = 384              // bytes of those that an SDK signs for a GET
 
 	// Unsigned is the payload promise that promises nothing.
 	Unsigned = "UNSIGNED-PAYLOAD"
@@ -257,6 +258,7 @@ func isFreeText(header string) bool {
 
 func canonicalHeaders(r Request, names []string, spelt spelling) string {
 	var b strings.Builder
+	b.Grow(usualHeaders)
 	for _, name := range names {
 		values := r.Header.Values(name)
 		switch name { // net/http takes these two out of the header
@@ -271,8 +273,13 @@ func canonicalHeaders(r Request, names []string, spelt spelling) string {
 				values[i] = strings.TrimSpace(value)
 			}
 		}
-		words := strings.FieldsFunc(strings.Join(values, ","), func(c rune) bool { return strings.ContainsRune(spelt.blanks, c) })
-		b.WriteString(name + ":" + strings.Join(words, " ") + "\n")
+		value := strings.Join(values, ",")
+		if strings.Contains(value, " ") || strings.Contains(value, "\t") {
+			value = strings.Join(strings.FieldsFunc(value, func(c rune) bool { return strings.ContainsRune(spelt.blanks, c) }), " ")
+		}
+		for _, text := range [...]string{name, ":", value, "\n"} {
+			b.WriteString(text)
+		}
 	}
 	return b.String()
 }
