@@ -7,7 +7,7 @@ Stands
 8,000 clients read 64 kB from a gateway on one core, and try again about a second after a refusal. That is 8,800 requests a second, and `make full-cores` demands that none is refused later than after 1 s.
 At 5f9b1a43 a request cost 125 to 150 µs, so the line formed before any was read, and the slowest refusal took 1.2 to 1.9 s.
 
-The mean wait was only a fraction of that. The collector's slack was 48 MiB, and a refusal allocated about 16 kB, so by arithmetic it ran twice a second. Each time it walked the stacks of 8,000 connections and shrank them, and they grew again for their next request.
+The mean wait was only a fraction of that. The collector's slack was 48 MiB, and requests allocated over 100 MB a second, so by arithmetic it ran at least twice a second. Each time it walked the stacks of 8,000 connections and shrank them, and they grew again for their next request.
 That was 15 to 20 % of the core, in bursts during which little else moved.
 
 ## What was changed

@@ -15,6 +15,7 @@
 //   - a request that may change something takes effect once, even if it is sent again (repeat.go), and
 //     once it has been answered with an error, it cannot undo a later write (waiting.go);
 //   - it acknowledges nothing before a gateway has, apart from parts with --early-parts (early.go);
+//   - on full cores, a crowd's short downloads take turns, so that other requests pass them (crowd.go);
 //   - its memory is bounded, and no client ever waits for memory that another holds.
 //
 // Package route makes the decisions, package protocol is what it says to gateways,
@@ -38,6 +39,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/agent/crowdline"
 	"mayfly/internal/agent/diskcache"
 	"mayfly/internal/agent/spill"
 	"mayfly/internal/agent/uploader"
@@ -144,7 +146,8 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, lastFound: newLastFound(), crowd: crowd{memory: memory},
+		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, lastFound: newLastFound(),
+		crowd: crowd{memory: memory, line: crowdline.New(int64(c.BlockMemory)/2, crowdline.WatchCores)},
 		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)),
 		connections: int(memory.connections), renewals: newRenewals(), holds: semaphore.NewWeighted(int64(memory.connections) / 2),
 		earlyPartsEnded: make(chan struct{}),

@@ -5,7 +5,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network"
@@ -77,4 +80,21 @@ func writeToSocket(w http.ResponseWriter, write socketWriter) error {
 	}
 	_, err := w.(io.ReaderFrom).ReadFrom(write)
 	return err
+}
+
+// awaitRoom returns once a client's socket would take more bytes, or has broken. It fails after stallLimit.
+func awaitRoom(client net.Conn) error {
+	socket, ok := client.(syscall.Conn)
+	if !ok { // the client is a mount in this process
+		return nil
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	_ = client.SetWriteDeadline(time.Now().Add(stallLimit)) // a dead connection fails the wait
+	return raw.Write(func(fd uintptr) (done bool) {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return ready > 0 || err != nil
+	})
 }

@@ -83,6 +83,9 @@ type download struct {
 	pieces []*piece      // what has been asked for, and is still to be sent
 	rest   *block        // all that remains, once the download has narrowed
 
+	turn   *turn // in a crowd
+	paused bool  // its client has not taken the last write within clientCheck
+
 	// These let the download finish although its linked object is replaced. See outlast.go.
 	staysWide bool          // it must not narrow, since no gateway could keep the rest safe from an overwrite
 	spare     *spare.Keeper // an unread GET of the old version, to finish from; nil unless the download needs one
@@ -291,6 +294,7 @@ func (d *download) goesOnAlone(p *piece, err error, since time.Time) bool {
 
 // close gives up all sources of bytes.
 func (d *download) close() {
+	d.turn.end()
 	d.leaveTable()
 	if d.spare != nil {
 		d.spare.Close()
@@ -323,11 +327,10 @@ func (d *download) sendBody(client net.Conn) (int64, error) {
 	err := d.sendPieces(client)
 	if errors.Is(err, errNarrow) {
 		d.close()
-		if d.crowd.crowded() {
-			d.table.Trim()
-		}
 		d.sendAs(d.rest)
-		err = d.sendPieces(client)
+		if err = d.awaitClientInCrowd(client); err == nil {
+			err = d.sendPieces(client)
+		}
 	}
 	if errors.Is(err, errGone) && d.spare != nil {
 		err = d.sendSpare(client)
@@ -396,7 +399,11 @@ func (d *download) give(client net.Conn, bytes []byte) error {
 			d.staysWide = true
 			continue
 		}
-		_ = client.SetWriteDeadline(began.Add(clientCheck)) // a dead connection fails the write
+		patience := clientCheck
+		if d.turn.lasts() { // others wait for it
+			patience = quietLimit
+		}
+		_ = client.SetWriteDeadline(began.Add(patience)) // a dead connection fails the write
 		n, err := client.Write(bytes)
 		bytes = bytes[n:]
 		d.sent += int64(n)
@@ -411,13 +418,20 @@ func (d *download) give(client net.Conn, bytes []byte) error {
 		if err != nil && !slow {
 			return err
 		}
+		d.paused = slow && patience == clientCheck
+		if slow {
+			d.turn.end()
+		}
 	}
 	return nil
 }
 
 func (d *download) tooSlow() bool { return d.waited-d.pieces[0].waited >= slowWait }
 
-func (d *download) inTheWay() bool { return len(d.pieces) > 1 && d.crowd.crowded() }
+// inTheWay reports whether a crowd needs the download's blocks. A short one keeps its read-ahead, since it would only fetch that again.
+func (d *download) inTheWay() bool {
+	return (d.paused || len(d.pieces) > 1 && d.length > protocol.LongestShort) && d.crowd.crowded()
+}
 
 // widen has the rest of a body without a plan come in blocks of the usual size.
 func (d *download) widen() {

@@ -39,6 +39,7 @@ type answer struct {
 	address string
 	holder  string // of its ticket, if it has one
 	lapsed  bool   // the request was a repeat, and was refused only because its signature had expired meanwhile
+	turn    *turn  // in which it was asked for
 
 	whole []byte // in memory, and the connection has been given back
 	conn  *conn  // still on the connection
@@ -101,9 +102,19 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 // readOnce makes one try at a read. After errGoneAtOnce the client has been sent nothing. Any other error means that
 // the body broke off after it had begun. Once inTime has ended, the read is refused unless its body has begun.
 func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery, inTime context.Context) error {
-	first, _, _ := parseRange(r.Header.Get("Range"))
+	first, last, _ := parseRange(r.Header.Get("Range"))
+	// A range shows its length, so in a crowd it waits for its turn before it costs a lookup and a lease.
+	var turn *turn
+	if r.Method == http.MethodGet && how == inBlocks && a.cache == nil && !asksToHold(r) {
+		turn = a.crowd.awaitTurn(r.Context(), r.URL.Path, first, last+1)
+		defer turn.end()
+	}
 	block := uint64(first / protocol.UsualBlock)
-	if r.Method == http.MethodGet && how == inBlocks && (!a.crowd.crowded() || a.cache != nil || asksToHold(r)) {
+	switch {
+	case r.Method != http.MethodGet || how != inBlocks:
+	case a.crowd.crowded() && a.cache == nil && !asksToHold(r):
+		request = request.with(protocol.BlockHeader, protocol.IfShort)
+	default:
 		request = askingForPlan(request)
 		if a.series.areReadAhead(r.URL.Path) {
 			request.header.Set(protocol.BlockHeader, protocol.ReadAhead)
@@ -116,16 +127,24 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 		request = request.with(protocol.KeptHeader, a.keptAt(r.URL.Path, first).String())
 	}
 	key := keyOf(r, block)
-	found, err := a.askFirst(r.Context(), request, key)
+	asking := r.Context()
+	if turn != nil { // the search's own limit does not count the wait
+		var stop func()
+		asking, stop = context.WithCancel(asking)
+		defer stop()
+		defer context.AfterFunc(inTime, stop)()
+	}
+	found, err := a.askFirst(asking, request, key)
 	switch {
 	case err != nil:
 		a.unavailable(w, r, err)
 		return nil
-	case found.lapsed:
+	case found.lapsed || turn != nil && request.hasLapsed(found.Response, found.whole):
 		found.close()
 		a.unavailable(w, r, errLapsed)
 		return nil
 	case found.StatusCode/100 == 2 && found.Header.Get(protocol.TicketHeader) != "":
+		found.turn = turn
 		return a.download(w, r, found, key, inTime)
 	}
 	return passOn(w, r, found)
@@ -174,7 +193,7 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r)}
+	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r), turn: found.turn}
 	defer d.close()
 	err := d.takeOver(found, key)
 	if err == nil && tooLateFor(r, d.length) {
@@ -189,6 +208,9 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 		d.disk.noteRead(d.length)
 	}
 	if d.reader != nil {
+		if d.turn == nil && !hit && !d.place.MayVanish {
+			d.turn = a.crowd.awaitTurn(ctx, d.path, d.place.Offset, d.place.Offset+d.length)
+		}
 		d.topUp()
 		d.noteRange(r.Host, found.Header.Get("Content-Range"))
 	}

@@ -17,6 +17,10 @@ const UsualBlock = 8 << 20
 // LeastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes and the agent's table.
 const LeastPlanned = 1 << 20
 
+// LongestShort is the longest body that an agent takes in blocks while it has a crowd, and so reads nothing ahead. A longer
+// one is better served by a gateway, which does.
+const LongestShort = 4 * UsualBlock
+
 // MostAhead is about how long a link of 25 Gbit/s takes over all that an agent asks for ahead of a client.
 const MostAhead = 64 * time.Millisecond
 

@@ -81,8 +81,9 @@ const (
 	// ZoneHeader names the agent's zone, if it knows that.
 	ZoneHeader = HeaderPrefix + "Zone"
 	// BlockHeader allows the gateway to answer with a plan in place of the body.
-	// Its value is ReadAhead if the agent has probably fetched those blocks already.
-	BlockHeader, ReadAhead = HeaderPrefix + "Block", "ahead"
+	// Its value is ReadAhead if the agent has probably fetched those blocks already, and IfShort if it wants no plan
+	// for over LongestShort bytes.
+	BlockHeader, ReadAhead, IfShort = HeaderPrefix + "Block", "ahead", "short"
 	// CrowdHeader allows the gateway to turn a read away with 421, if its block is in great demand.
 	CrowdHeader = HeaderPrefix + "Crowd"
 	// OffsetHeader and LengthHeader are the part of a ticket's bytes that is wanted.

@@ -102,7 +102,7 @@ func (c *linkedHandler) fetchOnAGuess(guess *linked.Object) {
 	reading := c.source.readingOf(guess, guess.Version) // the gateway remembers its origin for a while after Close
 	defer reading.Close()
 	intent := store.IntentOf(guess.Version.Size, part.length, false)
-	intent.InBlocks = c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
+	intent.InBlocks = c.wantsPlan(part.length)
 	reading.Expect(c.ctx, part.offset, min(part.length, mostGuessed), intent)
 }
 

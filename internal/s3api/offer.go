@@ -25,6 +25,12 @@ func (c *call) ticketHolder() string {
 	return user.AccessKey
 }
 
+// wantsPlan reports whether an agent would take a body of that length in blocks.
+func (c *exchange) wantsPlan(length int64) bool {
+	asked := c.header(protocol.BlockHeader)
+	return asked != "" && length >= protocol.LeastPlanned && (asked != protocol.IfShort || length <= protocol.LongestShort)
+}
+
 // offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
 // it elsewhere. If it reports deferred, the answer has no body, and the agent fetches all of that with the ticket.
 // If the bytes have too many readers here, it fails with 421, which sends the agent to another gateway.
@@ -36,7 +42,7 @@ func (c *call) offerTicket(from source, reading *store.Reading, part span) (defe
 	excerpt := reading.Excerpt(part.offset, part.length)
 	intent := c.intent(reading.Version, part)
 	ownKey := holder == c.caller.Holder()
-	planned := c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
+	planned := c.wantsPlan(part.length)
 	onAgentsDisk := false
 	if kept := c.header(protocol.KeptHeader); planned || kept != "" {
 		place := protocol.Place{
