@@ -2,6 +2,12 @@ Record
 
 # Where the time goes
 
+## What a block waits for between a socket and its agent
+
+**The question.** At the whole peak, the slowest small reads spend 46 to 55 ms between a gateway's socket and the agent, and 25 to 58 on a relay, where the link needs 3.
+How much of that is the product, how much the machines' tunnels and TCP's unslowed timers, and how much the hypervisor? One machine has no tunnels, and all its nodes share one hypervisor, so it cannot say.
+A fifth of the peak on 25 machines gives each gateway and agent the load of the whole. Bare TCP transfers of 8 MiB run between the same machines, beside the product's blocks.
+
 ## The whole peak, at b37724ed
 
 **The question.** One machine of 32 cores holds a fifth of the peak. Nearly all of its slowest small reads meet a moment when the lab's own cores are full, and its five gateways meet sharper bursts than 24 would.
