@@ -2,11 +2,53 @@ Record
 
 # Where the time goes
 
+## The whole peak, before and after the changes to the tail
+
+**The questions.** Have the changes since 5f9b1a43 moved the tail at the whole peak, and at four times each gateway's load? And was b37724ed's worse tail a regression from 62376a93, or its hosts?
+One machine holds a fifth of the peak, and single runs on different hosts cannot be compared. So the builds take turns on the same machines. The runs are under way.
+
 ## What a block waits for between a socket and its agent
 
 **The question.** At the whole peak, the slowest small reads spend 46 to 55 ms between a gateway's socket and the agent, and 25 to 58 on a relay, where the link needs 3.
 How much of that is the product, how much the machines' tunnels and TCP's unslowed timers, and how much the hypervisor? One machine has no tunnels, and all its nodes share one hypervisor, so it cannot say.
 A fifth of the peak on 25 machines gives each gateway and agent the load of the whole. Bare TCP transfers of 8 MiB run between the same machines, beside the product's blocks.
+
+**The answer: it is mostly the wait for a share of the gateway's link, behind the product's own large blocks.** Bare TCP has the same tail when it runs beside them, and a third of it when it does not.
+
+These are p50, p90 and p99 in slowed ms, at 5f9b1a43, with seed 8201 and 10 s of load. [The probe](trials/bare-tcp-probe.patch) used pooled connections and the agent's receive buffer of 384 kB, and added about 7 % of a link to each gateway's traffic.
+
+| 8 MiB from a gateway | transfers | p50 | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| the link alone | | 2.7 | 2.7 | 2.7 |
+| bare, before the load | 64 | 4.3 | 9 | 12 |
+| bare, under load, with BBR | 207 | 7.1 | 23 | 42 |
+| the same with CUBIC | 227 | 6.2 | 21 | 45 |
+| those two, while the gateway had under 2 sockets with a backlog | 208 | 5.2 | 8 | 16 |
+| with 2 to 7 | 147 | 8.5 | 19 | 30 |
+| **with 8 or more** | 79 | **21** | **40** | **51** |
+| those two, with under 3 % withheld at both ends | 129 | 5.7 | 21 | 45 |
+| with over 10 % | 150 | 7.6 | 24 | 49 |
+| bare, under load, with BBR and no limit on the receive buffer | 123 | 5.4 | 11 | 19 |
+| the product's blocks of files up to 20 MB | 101 | 7.4 | 27 | 48 |
+| of files of 20 to 64 MB, whose blocks also share the reader's link | 598 | 13 | 29 | 52 |
+
+- **The product's part is the largest, about 30 of a slow block's 45 ms.** A fifth of the time a gateway has 8 or more sockets with a backlog. They hold 26 to 45 MB that have had their turn at its pacer, and 3 to 5 MB in flight, so the link's queue stands at 2 ms.
+  Each socket then gets its window once for each round trip, whatever the pacer thinks of it. Of the samples of such sockets, 70 % were bound by the reader's window, 12 % by a reader that had stopped, 12 % by pacing and 2 % by BBR's probe of the round trip. Relays look the same: a bare transfer from an agent took 6, 18 and 28 ms.
+- **The tunnels and their hosts cost 2 ms at the median and about 10 at p99**, even with no load. A round trip takes 5 real ms there, so the receive buffer is the bound half of the time.
+- **The hypervisor added 2 to 4 ms** in this run, in which 1 to 5 % of each gateway was withheld. It adds more when it starves one: in the second run below, the same rows were 5, 25, 34 and 10, 34, 54.
+- **TCP's timers are not the cause**, which was a wrong guess. All gateways and agents together had 20 timeouts, and no transfer in the table's rows with a limited buffer had one.
+
+Three more runs had the same machines and seed. Each has only about 136 small reads for each way, so its p99s are its second slowest reads.
+
+| | most withheld of a gateway, % | storm | small blocks' socket | bare beside them | small reads' p99s | medium reads' |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5f9b1a43 | 5 | yes | 13, 29, 50 | 7, 23, 42 | 77, 66, 90 | 494, 639, 377 |
+| with CUBIC on all machines | 10 | yes | 12, 30, 51 | 9, 33, 53 | 94, 71, 101 | 826, 944, 539 |
+| a trial: small blocks get a wider window and go first at the cores, with Reno | 10 | no | **8, 22, 38** | 9, 28, 42 | 79, 69, 80 | 576, 723, 496 |
+| and large blocks keep only 256 kB unsent | 18 | no | 9, 21, 37 | 8, 28, 58 | 76, 100, 80 | 659, 781, 509 |
+
+So the congestion control does not matter here, and a wider window does. Keeping little unsent cut the backlog from 21 to 36 MB to 3 to 5, but not the bytes in flight, and the queue stood as before.
+The last two runs had no storm by mistake: their schedulers began to `play` before any instance existed, and so drew no victims. Nothing failed in any run. The machines had 82 cores, and were held for 36 minutes.
 
 ## The whole peak, at b37724ed
 
