@@ -21,3 +21,55 @@ So something must give way. A block of a large download takes 110 ms from the bu
 Waits count only while that user's agents offer to spill. A flood of uploads alone therefore still reaches instances, and so do the files of clients without agents.
 
 An agent takes a spilled block's turn at its own link **before it asks the bucket**, and bounds each of those connections' windows at 128 kB.
+
+## Figures
+
+    mayfly-lab peak --gateways 2 --share 0.333 --warmup 2s --duration 6s --old 0 --reads 0 --no-bucket --slowest 12 --seed N
+
+The programs are slowed 8 times. Two builds ran side by side, on 16 cores each of a machine that did nothing else, and changed sides between seeds. No operation failed. Waits are p99s in ms, for one stream, ten ranges and the CLI.
+A cell rests on about 140 small reads, 30 medium ones, and up to 4 large ones. The two seconds in which the overload begins are mostly counted.
+
+| seed | build | withheld, % | small | medium | slowest large | small uploads, p50 and p99 | GB/s read, written | $ an hour |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 951 | 5f9b1a43 | 3.0 | 254, 233, 253 | 1,358, 1,199, 1,124 | 1,856 | 758, 1,142 | 6.2, 1.73 | 92 |
+| | 484adbbe | 4.0 | 146, 137, 143 | 705, 619, 632 | 1,279 | 499, 693 | 7.2, 1.95 | 74 |
+| 952 | 5f9b1a43 | 4.8 | 151, 148, 148 | 1,009, 738, 488 | 2,497 | 673, 1,146 | 5.3, 1.69 | 90 |
+| | 484adbbe | 5.1 | **197, 168, 196** | 602, 593, 512 | 1,172 | 507, 870 | 6.1, 1.99 | 75 |
+| 953 | 5f9b1a43 | 0.1 | 287, 197, 279 | 1,213, 957, 851 | 3,828 | 687, 1,130 | 6.7, 1.64 | 89 |
+| | 484adbbe | 0.1 | 146, 112, 142 | 761, 555, 555 | 1,071 | 415, 846 | 7.9, 1.78 | 72 |
+| the goal | | | 200, 147, 200 | | | | | |
+
+Small reads' medians fell from 91 to 128 ms to 65 to 85. **On seed 952 their p99s rose, and ten ranges miss the goal.**
+
+**The plain peak does not change.** With `--gateways 5 --share 0.2083 --duration 8s`, no block spilled, and recovery was left 1 and 5 stripes, against 3 and 3.
+
+| seed | build | small | medium | $ an hour |
+| --- | --- | --- | --- | --- |
+| 954 | 5f9b1a43 | 69, 63, 98 | 365, 256, 255 | 77 |
+| | 484adbbe | 85, 70, 85 | 389, 264, 221 | 77 |
+| 955 | 5f9b1a43 | 60, 48, 58 | 236, 171, 174 | 79 |
+| | 484adbbe | 54, 40, 56 | 226, 185, 181 | 79 |
+
+### Each change by itself
+
+These have seed 911, and none has the rule of 80 ms. Each row is one run.
+
+| build | withheld, % | small | medium | slowest large | packets dropped at agents | spilled blocks over 225 ms, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5f9b1a43 | 14 | 224, 160, 212 | 1,455, 813, 905 | 1,976 | 1,324 | 1.1 |
+| turns before asking, and a kind of turn at the cores for small reads | 0 | 153, 192, 242 | 1,300, 1,315, 1,061 | 2,722 | 17 | 0.0 |
+| the strain, and that kind of turn | 0 | 222, 215, 220 | 576, 550, 591 | 1,012 | 1,310 | 0.4 |
+| the strain, and turns before asking | 9 | 140, 141, 143 | 486, 614, 559 | 1,217 | 138 | 0.2 |
+| all three | 15 | 178, 244, 207 | 745, 547, 921 | 998 | 104 | 0.1 |
+| all three, and the window | 10 | 152, 163, 148 | 596, 492, 474 | 838 | 0 | 0.0 |
+
+**The rule of 80 ms** was tried on seed 901, on 20 cores of a shared machine with 1 to 2 % withheld. Small reads had 188, 157 and 190 without it, and 139, 129 and 141 with it. Their medians rose from 51 to 66 ms to 70 to 82, since 18 % of their blocks spilled, and not 3 %.
+Without it, the slowest reads came in crowds of 40 blocks or more, which shared what the writes left of one gateway.
+
+## Why spilled blocks were slow
+
+**They overflowed the queue in front of the agent's machine.** A large download has 24 blocks on their way, each in three GETs of 90 MB/s, which is twice its link. The agent took its turns while it read, but the bucket had sent the bytes by then, into sockets of unbounded size.
+The lost packets were the bucket's, so the agent's short timer could not help, as [an earlier guess](runs/the-limits-on-separate-machines.md#more-load) had found. That the slow blocks are those which lost a packet is inferred: both go away together, and no connection was traced.
+On the three seeds above, drops fell from 669, 647 and 796 to 18, 0 and 78, and spilled blocks over 225 ms from 0.7, 0.9 and 0.3 % to 0.0, 0.3 and 0.0. So no second request was built.
+
+The window is not set if the bucket is over 2.5 ms away. Between 1.4 and 2.5 ms it slows a connection, to 52 MB/s at worst, by arithmetic.
