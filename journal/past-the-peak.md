@@ -16,6 +16,7 @@ So something must give way. A block of a large download takes 110 ms from the bu
 
 - **A share of large downloads' blocks spills.** It grows to all of them in 0.4 s of further waits, and shrinks four times as slowly while there are none.
 - **Stripes beyond an object's first 64 MB are neither handed to their home nor placed.** Recovery loads them once the gateway has been calm for 2 s, unless they have been deleted by then.
+- **Small files' stripes give way too while that user's writes are behind**, since all of that user's reads spill then.
 - **A small read spills** if the small reads under way need over 80 ms, where the usual limit is 200.
 
 Waits count only while that user's agents offer to spill. A flood of uploads alone therefore still reaches instances, and so do the files of clients without agents.
@@ -65,6 +66,19 @@ These have seed 911, and none has the rule of 80 ms. Each row is one run.
 
 **The rule of 80 ms** was tried on seed 901, on 20 cores of a shared machine with 1 to 2 % withheld. Small reads had 188, 157 and 190 without it, and 139, 129 and 141 with it. Their medians rose from 51 to 66 ms to 70 to 82, since 18 % of their blocks spilled, and not 3 %.
 Without it, the slowest reads came in crowds of 40 blocks or more, which shared what the writes left of one gateway.
+
+### Only small files, in real time
+
+One gateway has one core and is held to 1 Gbit/s, which carries 119 MB/s. Objects of 10 MB arrive at random through an agent, four reads to a write, and clients try three times. The builds ran side by side, once, with under 1 % withheld from these steps.
+The table has the second 10 s of 64 reads and 16 writes a second. No read failed.
+
+| build | MB/s to the bucket | writes that failed, % | reads' p99 |
+| --- | --- | --- | --- |
+| 5f9b1a43 | 97 | 43 | 135 |
+| only large files give way | 95 | 43 | 157 |
+| **small ones too, while writes are behind** | 118 | 6.5 | 168 |
+
+At under half of that load, in another run, the reads' p99 was 185 to 298 ms with 5f9b1a43, and 136 to 151 with the last build.
 
 ## Why spilled blocks were slow
 

@@ -15,14 +15,14 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// loadLink has a user keep a line of 100 ms at the gateway's link, until the returned function is called.
+// loadLink has a user keep so long a line at the gateway's link, until the returned function is called.
 // With offering, that user's agents also offer to read from the bucket.
-func (r *rig) loadLink(user string, offering bool) (stop func()) {
+func (r *rig) loadLink(user string, line time.Duration, offering bool) (stop func()) {
 	r.Shared.Inbound, r.Shared.Outbound = limits.NewLinks(1e9)
 	r.Shared.Cores = &turns.Line{}
 	go r.Shedder.WatchLoad(r.Context())
 	ctx, stop := context.WithCancel(fair.WithUser(r.Context(), fair.User{Name: user}))
-	for range 100 {
+	for range line / time.Millisecond {
 		go func() {
 			for ctx.Err() == nil {
 				r.Shared.Outbound.Wait(ctx, time.Now().Add(time.Second), 1e6)
@@ -59,7 +59,7 @@ func TestInALastingOverloadOnlyThatUsersLargeFilesGiveWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &placements{}
 		r := newFakeClockRig(t, d, 1<<30)
-		stop := r.loadLink("ada", true)
+		stop := r.loadLink("ada", 100*time.Millisecond, true)
 		time.Sleep(2 * time.Second)
 		if r.isPlaced(d, "ada", 9) || !r.Shedder.Spills("ada", true) || !r.Placer.IsStrained() {
 			t.Error("a large file still takes the full link")
@@ -82,10 +82,22 @@ func TestAFullLinkKeepsNothingOutOfInstancesIfNoReadCouldSpill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &placements{}
 		r := newFakeClockRig(t, d, 1<<30)
-		defer r.loadLink("ada", false)()
+		defer r.loadLink("ada", 100*time.Millisecond, false)()
 		time.Sleep(2 * time.Second)
 		if !r.isPlaced(d, "ada", 9) {
 			t.Error("the part was left to recovery")
+		}
+	})
+}
+
+func TestSmallFilesGiveWayTooWhileWritesAreBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &placements{}
+		r := newFakeClockRig(t, d, 1<<30)
+		defer r.loadLink("ada", 700*time.Millisecond, true)()
+		time.Sleep(2 * time.Second)
+		if r.isPlaced(d, "ada", 1) || !r.Shedder.Spills("ada", false) {
+			t.Error("a small file still takes the link that writes wait for")
 		}
 	})
 }

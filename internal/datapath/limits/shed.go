@@ -168,15 +168,16 @@ func (s *Shedder) relievesStrain(user string, strain *overload.Strain, large boo
 	return strain.IsLasting() && s.spilling.BucketIsQuicker(s.prompt(user), s.bestRate())
 }
 
-// Strains reports whether a user has overloaded the gateway for longer than a burst. See overload.Strain.
-func (s *Shedder) Strains(user string) bool {
+// PutsOffPlacing reports whether a user's new stripe should stay out of instances for now. It should if that user has overloaded
+// the gateway for longer than a burst (overload.Strain), and its readers would be spilled anyway.
+func (s *Shedder) PutsOffPlacing(user string, large bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := s.users[user]
-	return load != nil && load.strain.IsLasting()
+	return load != nil && load.strain.IsLasting() && (large || load.writes.IsBehind(s.isFull()))
 }
 
-// IsStrained reports whether Strains holds for any user.
+// IsStrained reports whether any user has overloaded the gateway for longer than a burst.
 func (s *Shedder) IsStrained() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

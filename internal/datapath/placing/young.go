@@ -96,10 +96,9 @@ func (p *Placer) Keep(ctx context.Context, s stripe.Stripe, data stripe.Grid) {
 	}
 }
 
-// givesWay reports whether a stripe should leave the gateway's cores and link to clients. While its user strains the gateway,
-// only small files are worth placing, because the blocks of large ones are spilled to the bucket.
+// givesWay reports whether a stripe should leave the gateway's cores and link to clients.
 func (p *Placer) givesWay(y *youngStripe) bool {
-	return !fleet.MayBeOfSmallFile(y.stripe) && p.cfg.Shedder.Strains(fair.UserOf(y.ctx).Name)
+	return p.cfg.Shedder.PutsOffPlacing(fair.UserOf(y.ctx).Name, !fleet.MayBeOfSmallFile(y.stripe))
 }
 
 func (p *Placer) leaveToRecovery(s stripe.Stripe) {

@@ -7,7 +7,6 @@ import (
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
-	"mayfly/internal/stripe"
 )
 
 func TestAnExpectedStripeFindsInstancesReadyUnlessItIsDeletedFirst(t *testing.T) {
@@ -29,22 +28,21 @@ func TestAnExpectedStripeFindsInstancesReadyUnlessItIsDeletedFirst(t *testing.T)
 	}
 }
 
-func TestRecoveryLoadsTheLaterStripesOfAnObjectOnlyOnceItsGatewayHasRoom(t *testing.T) {
-	w := filled(t, pool.Fleet{MaxInstances: 64, InstanceMemory: 256 << 20}, 10)
-	start, later := pooltest.Stripe("large", 0, 10), pooltest.Stripe("large", 8, 10)
-	start.ID.Attempt, later.ID.Attempt = 1, 1 // of the first part
-	isInMemory := func(s stripe.Stripe) bool { return len(w.pool.Locate(w.now(), s, fleet.Use{}).Holders) >= 10 }
-	w.pool.Unplaced(w.now(), start)
-	w.pool.Unplaced(w.now(), later)
+func TestRecoveryMendsStripesAtOnceButLoadsThemOnlyOnceItsGatewayHasRoom(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 64, InstanceMemory: 256 << 20}, 100)
+	unplaced := pooltest.Stripe("unplaced", 0, 10)
+	holders := func() int { return len(w.pool.Locate(w.now(), unplaced, fleet.Use{}).Holders) }
+	w.killKnown(w.platform.Copies()[0])
+	w.pool.Unplaced(w.now(), unplaced)
 	for range 20 {
 		w.pool.YieldGateway(w.now())
 		w.advance(time.Second)
 	}
-	if !isInMemory(start) || isInMemory(later) {
-		t.Errorf("during the overload, the start is in memory: %t, and the later stripe: %t", isInMemory(start), isInMemory(later))
+	if holders() > 0 || len(w.rebuilds()) == 0 || w.degraded() > 1 {
+		t.Errorf("during the overload, the stripe has %d holders, and %d rebuilds leave %d stripes degraded", holders(), len(w.rebuilds()), w.degraded())
 	}
 	w.advance(5 * time.Second)
-	if !isInMemory(later) {
-		t.Error("the later stripe is not in memory after the overload")
+	if holders() < 10 {
+		t.Errorf("after the overload, the stripe has %d holders", holders())
 	}
 }

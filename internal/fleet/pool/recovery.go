@@ -54,8 +54,8 @@ type backlog struct {
 // rebuilds only what it can decode from memory. The rest is durable, and can wait.
 func (p *Pool) YieldBucket(now time.Duration) { p.backlog.yieldUntil = now + yieldFor }
 
-// YieldGateway says that the gateway is overloaded. For a while, recovery then loads no stripe beyond the start of its object,
-// which would take the gateway's link just as placing it would have. It still mends the stripes that are in memory.
+// YieldGateway says that the gateway is overloaded. For a while, recovery then loads no stripe that is out of memory,
+// which would take the gateway's link just as placing it would have. It still mends the others.
 func (p *Pool) YieldGateway(now time.Duration) { p.backlog.strainedUntil = now + yieldFor }
 
 // Recovering reports whether the shard has use for the recovery budget.
@@ -178,7 +178,7 @@ func (p *Pool) rebuild(e *entry) bool {
 	if len(columns) == 0 || !p.worthRepair(e) || p.now < e.refillUntil && e.held() < int(e.stripe.Data) {
 		return true
 	}
-	if p.now < p.backlog.strainedUntil && e.held() < int(e.stripe.Data) && !fleet.MayBeOfSmallFile(e.stripe) {
+	if p.now < p.backlog.strainedUntil && e.held() < int(e.stripe.Data) {
 		return true
 	}
 	open := p.candidates(e)
