@@ -9,7 +9,7 @@ It counts small answers and not time, so neither a late member nor its own pause
 
 | option that lost | why |
 | --- | --- |
-| watch for a commit index that stands behind the last entry | Built first, by the tester's reading of the cause. It passed my test, and the tester's script still failed: that leader never got the commands, so it had no entry. |
+| watch for a commit index that stands behind the last entry | Built first, by the tester's reading of the cause. The tester's script still failed: that leader never got the commands, so it had no entry. |
 | hand the leadership on | raft first sends the successor the entries that it lacks. |
 | give up the identity | A false alarm would cost a copy of the tables, with one voter fewer meanwhile. |
 

@@ -31,7 +31,7 @@ func TestADeadLeaderIsReplacedBeforeRaftWouldMissIt(t *testing.T) {
 	t.Errorf("the elections took %v", took)
 }
 
-// A large write through a follower never reaches the leader. One through the leader leaves it with an entry that no follower can get.
+// No large write goes through a follower until there is a new leader. It would share a stream with the answers to heartbeats, and raft itself would notice.
 func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 	for _, hasEntry := range []bool{false, true} {
 		t.Run(fmt.Sprint("with an entry: ", hasEntry), func(t *testing.T) {
@@ -47,6 +47,7 @@ func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 			if hasEntry {
 				write(c.client(leader))
 			}
+			c.await("another leads", func() bool { return c.leads(second) || c.leads(third) })
 			followers := c.client(second, third)
 			c.await("a large write succeeds", func() bool { return write(followers) })
 		})
