@@ -65,6 +65,9 @@ func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (val
 	} else {
 		err = json.Unmarshal(text, &value)
 	}
+	if _, wantsTime := flag.Target.Interface().(moment); wantsTime && flag.Name == "to" && namesABucket(value) { // it is backup's "to", and not usage's
+		return nil, nil
+	}
 	if err == nil { // kong parses the value too, but cannot name its line
 		trial := *flag.Value // since Parse marks it as set
 		err = errors.Unwrap(trial.Parse(kong.Scan().PushTyped(value, kong.FlagValueToken), reflect.New(flag.Target.Type()).Elem()))
@@ -73,4 +76,10 @@ func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (val
 		return nil, fmt.Errorf("config file, line %d: %w", strictjson.Line(f.text, flag.Name), err)
 	}
 	return value, nil
+}
+
+// namesABucket is false for a mistyped time, which begins with a digit, and must still be refused.
+func namesABucket(value any) bool {
+	text, _ := value.(string)
+	return text != "" && 'a' <= text[0] && text[0] <= 'z'
 }

@@ -99,6 +99,12 @@ func TestAConfigFileIsReadWholeOrRefused(t *testing.T) {
 	expectRefusal(t, "after top-level value", "version", "--config", writeFile(t, `{"region": "a"}, "internal-tls": true}`))
 }
 
+func TestUsageLeavesTheTargetOfABackupAloneInASharedConfigFile(t *testing.T) {
+	log := writeFile(t, `{"time":"2027-01-01T00:00:00Z","user":"ada","operation":"GetObject","bytes_read":7}`+"\n")
+	expectOutput(t, " 7 B", "usage", log, "--config", writeFile(t, `{"to": "my-backup"}`))
+	expectRefusal(t, "not a time", "usage", log, "--config", writeFile(t, `{"to": "2027-13-01"}`))
+}
+
 func TestUsageCountsEachLogOnceAndRefusesOtherFiles(t *testing.T) {
 	const line = `{"time":"2027-01-01T00:00:00Z","user":"ada","operation":"GetObject","bytes_read":7}` + "\n"
 	log := writeFile(t, line+line)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,10 @@ func (g *gateway) watchLinks(ctx context.Context) error {
 		(&uploadnotes.Sweeper{Catalog: g.catalog, Store: g.store, Links: g.linked}).Run(ctx)
 		return nil
 	})
+	watching.Go(func() error {
+		warnOfUnknownUsers(ctx, g.linked, g.s3.Users().HasAccount, g.logger)
+		return nil
+	})
 	w := linkWatchers{gateway: g, group: watching, stops: map[*linked.Bucket]context.CancelFunc{}}
 	w.update(ctx, g.keepLink)
 	watching.Go(func() error { return g.freeNames(ctx) })
@@ -39,6 +44,24 @@ func (g *gateway) watchLinks(ctx context.Context) error {
 		w.follow(ctx, path)
 	}
 	return watching.Wait()
+}
+
+// warnOfUnknownUsers logs once each name that a link admits, and that the users file lacks. Either file may change first, so it is no error.
+func warnOfUnknownUsers(ctx context.Context, links *linked.Set, hasAccount func(string) bool, logger *slog.Logger) {
+	var warned map[[2]string]bool
+	for sleep.For(ctx, recheckEvery) {
+		unknown := map[[2]string]bool{}
+		for _, b := range links.Listed() {
+			for _, user := range slices.DeleteFunc(b.Admitted(), hasAccount) {
+				name := [2]string{b.Bucket, user}
+				if !warned[name] && !unknown[name] {
+					logger.Warn("a link names a user whom the users file lacks", "bucket", b.Bucket, "user", user)
+				}
+				unknown[name] = true
+			}
+		}
+		warned = unknown
+	}
 }
 
 // linkWatchers has one goroutine for each link of the file.

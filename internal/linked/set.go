@@ -104,6 +104,14 @@ func (b *Bucket) Admits(user string, write bool) bool {
 	return l != nil && l.Admits(user, write)
 }
 
+// Admitted returns the names of its users and readers, in a new slice.
+func (b *Bucket) Admitted() []string {
+	if l := b.admitted.Load(); l != nil {
+		return slices.Concat(l.Users, l.Readers)
+	}
+	return nil
+}
+
 // CheckPlace fails if the link's name now leads to another endpoint, where a change of this bucket would not be seen.
 func (b *Bucket) CheckPlace() error {
 	if now := b.set.Listed().Find(b.Bucket); now != nil && now.root.String() != b.root.String() {

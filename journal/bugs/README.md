@@ -679,6 +679,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)
 - [Counts that a bug had spoilt stayed wrong, and `fsck` passed](counts-stay-wrong.md)
 - [A backup could copy rotten bytes, if its server repeated a checksum that it had stored](backup-trusts-a-stored-checksum.md)
+- [A backup's `"to"` failed `mayfly usage`, and a link's mistyped user got no warning](two-slips-in-settings.md)
 - [Four seconds of 500 broke a linked download](failed-gets-break-a-linked-download.md)
 - [Clients that hung up still raised `requests-failing`](hang-up-counts-as-a-failure.md)
 - [Two mounts could make a file and a folder of one name](file-and-folder-of-one-name.md)

@@ -5,4 +5,3 @@
 | bug | found by | cause |
 | --- | --- | --- |
 | Going back with the members first hides uploads | a tester of the fix: 29 of 30 | Old leaders promise Creates, and new gateways no longer list promised uploads. |
-| `"to"` in a shared config file; no warning for a link's unknown user | testers of 62376a93 | `backup` and `usage` have flags of one name. Nothing compares the two files. |
