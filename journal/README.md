@@ -67,6 +67,7 @@ Read these in order, and the rest when you need them.
 | [segments-of-a-part](segments-of-a-part.md) | Is a part one object in the bucket or two, and when does its PUT begin? |
 | [the-goals-for-writes](the-goals-for-writes.md) | Which goals for writes hold, how far is each row from its measured floor, and which are out of reach? |
 | [where-a-part-waits](where-a-part-waits.md) | Where does the time of a PUT or a part go, and what is the floor of this design? |
+| [what-the-create-costs](what-the-create-costs.md) | Can an upload win back the trip of its Create, and what is its limit with that trip? |
 | [early-parts](early-parts.md) | How can a part be answered before it is durable, and what does that gain? |
 | [write-path-cores](write-path-cores.md) | Where does a write spend its processor time under TLS, and how low can that go? |
 | [real-uploads](real-uploads.md) | Why were the AWS CLI and boto3 slower than their model, and why do their parts now arrive in order? |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -118,6 +119,63 @@ func TestAPartsFirstColumnsLeaveWhileItArrivesAndCostNoFurtherRequest(t *testing
 					}
 				}
 			})
+		})
+	}
+}
+
+func TestOnlyTheLastThreeStripesOfALongBodyLeaveEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stripes = 5
+		r := newEarlyRig(t)
+		stride := r.NewBlob(stripe.NewContentID(), 1).Shape.StripeSize()
+		blob := r.NewBlob(stripe.NewContentID(), stripes*stride)
+		var pieces []io.Reader
+		var early []bool
+		var earlier int64 // the bytes of the stripes before
+		for i := range stripes {
+			pieces = append(pieces, pacedBody{bytes.NewReader(make([]byte, stride)), time.Millisecond, sync.OnceFunc(func() {
+				early = append(early, r.received.Load() > earlier)
+				earlier += int64(blob.Stripe(i).ChunkSize()) * int64(blob.Shape.Data)
+			})})
+		}
+		if err := r.Writer.Write(t.Context(), blob, writing.Options{}, io.MultiReader(pieces...)); err != nil {
+			t.Fatal(err)
+		}
+		if want := []bool{false, false, true, true, true}; !slices.Equal(early, want) {
+			t.Errorf("which stripes left early: %v, want %v", early, want)
+		}
+		if requests := r.requests.Load(); requests != int64(len(blob.Segments())) {
+			t.Errorf("%d segments took %d requests", len(blob.Segments()), requests)
+		}
+		for i := range stripes {
+			for _, segment := range blob.Stripe(i).Segments() {
+				if body, ok := r.stored.Load(segment.Key); !ok || !blob.Stripe(i).VerifySegment(segment, body.([]byte)) {
+					t.Errorf("segment %d of stripe %d is missing or wrong", segment.Number, i)
+				}
+			}
+		}
+	})
+}
+
+func TestOnlyALoneWriteSendsTheFirstOfSeveralStripesEarly(t *testing.T) {
+	for writers, wantEarly := range map[int]bool{1: true, 4: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newEarlyRig(t)
+			stride := r.NewBlob(stripe.NewContentID(), 1).Shape.StripeSize()
+			var writes sync.WaitGroup
+			for range writers {
+				writes.Go(func() {
+					most := pacedBody{bytes.NewReader(make([]byte, stride/2)), time.Millisecond, func() {}}
+					err := r.Writer.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 2*stride), writing.Options{}, most)
+					if !errors.Is(err, io.ErrUnexpectedEOF) {
+						t.Errorf("a short body gave %v", err)
+					}
+				})
+			}
+			writes.Wait()
+			if early := r.received.Load(); early > 0 != wantEarly {
+				t.Errorf("of %d writes, %d bytes left early", writers, early)
+			}
 		})
 	}
 }

@@ -11,13 +11,16 @@ import (
 // This file decides when the start of a stripe's segments leaves before the stripe has arrived. backing/announce.go says how.
 //
 // Those bytes have not waited for a turn at the bucket or at the link. So they leave only while neither has a line, and only
-// for a body's last stripe, which is the one that its client waits for. If the sender is slow, they leave only when the rest
-// of the stripe is about to come.
+// for a body's last few stripes, which are those that its client waits for. If the sender is slow, they leave only when the
+// rest of the stripe is about to come.
 
 // See journal/segments-of-a-part.md.
 const (
 	// leastEarly is the smallest stripe whose first column takes long enough to matter.
 	leastEarly = 2 << 20
+	// lastStripes is how many of a body's stripes may leave early. A fast sender's stripes arrive 12 ms apart, and the
+	// bucket's waits differ by 50 ms, so any of the last few may be stored last. See journal/what-the-create-costs.md.
+	lastStripes = 3
 	// A sender's speed is judged once 1/judgedShare of the stripe has come. The rest must then be due within earlyLead.
 	judgedShare = 32
 	earlyLead   = 200 * time.Millisecond
@@ -78,11 +81,23 @@ func (a *announcement) isTimeFor(rows int) bool {
 		return rows >= a.offered+earlyRows
 	}
 	w, all := a.write, a.stripe.Rows()
-	if rows*judgedShare < all || int(a.stripe.ID.Index) < w.blob.Stripes()-1 {
+	if rows*judgedShare < all || !w.mayLeaveEarly(a.stripe) {
 		return false
 	}
 	rest := time.Since(a.began) * time.Duration(all-rows) / time.Duration(rows)
 	return rest < earlyLead && w.shared.Outbound.Backlog() < freeLink && w.cfg.Early.Allowed() && a.pass.WouldHaveTurn()
+}
+
+// mayLeaveEarly reports whether a client is likely to wait for this very stripe.
+//
+// The first of several stripes also needs a gateway that holds little else. Of a crowd of new writes, only the oldest get
+// turns at a bucket that has just become slow, and the others' early bytes would take its bandwidth in vain.
+func (w *write) mayLeaveEarly(s stripe.Stripe) bool {
+	later := w.blob.Stripes() - 1 - int(s.ID.Index)
+	if later > 0 && s.ID.Index == 0 && w.cfg.Gate.Held() > lastStripes*int64(s.Size) {
+		return false
+	}
+	return later < lastStripes
 }
 
 // stop takes back the rows that were lent, and lends no more.
