@@ -2579,7 +2579,7 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond` | It was expected to fail. Its bucket answered a listing of uploads with the object's bytes, and now lists the second upload until the download breaks. Its demand is the same | not yet |
+| `TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond` | It was expected to fail. Its bucket answered a listing of uploads with the object's bytes, and now lists the second upload until the download breaks. Its demand is the same | a tester who wrote none of it, by reading: as strict for an old object. Like the old test, it also passes if the download fails at once |
 
 ## The checks of the changes since 62376a93
 
