@@ -82,6 +82,7 @@ Read these in order, and the rest when you need them.
 | [lateness-adds-no-work](lateness-adds-no-work.md) | How do hedges and relays behave when every node is late? |
 | [window-of-instances](window-of-instances.md) | What does a gateway do when all instances are slow, but none is silent? |
 | [reads-in-real-time](reads-in-real-time.md) | Why are reads slower with no slow motion, and what holds up their last bytes? |
+| [bursts-in-real-time](bursts-in-real-time.md) | Can the plan, the socket and the relay be given less to do in real time? |
 | [own-time](own-time.md) | How does a node that is late itself avoid blaming its peers? |
 | [silent-machines](silent-machines.md) | How is a paused gateway or leader passed by quickly, when a starved one must not be? |
 | [gateway-without-bucket](gateway-without-bucket.md) | What should a gateway do when it alone has lost the bucket? |
