@@ -42,6 +42,8 @@ A cell rests on about 140 small reads, 30 medium ones, and up to 4 large ones. T
 
 Small reads' medians fell from 91 to 128 ms to 65 to 85. **On seed 952 their p99s rose, and ten ranges miss the goal.**
 
+On separate machines, with three gateways and seed 8221, one run each of 5f9b1a43 and e6179d92 gave 192, 326 and 373 against **135, 96 and 134**. Medium reads fell from 1,571, 1,205 and 1,079 to 530, 489 and 611, and the bill from $90 to 67.
+
 **The plain peak does not change.** With `--gateways 5 --share 0.2083 --duration 8s`, no block spilled, and recovery was left 1 and 5 stripes, against 3 and 3.
 
 | seed | build | small | medium | $ an hour |
@@ -87,3 +89,20 @@ The lost packets were the bucket's, so the agent's short timer could not help, a
 On the three seeds above, drops fell from 669, 647 and 796 to 18, 0 and 78, and spilled blocks over 225 ms from 0.7, 0.9 and 0.3 % to 0.0, 0.3 and 0.0. So no second request was built.
 
 The window is not set if the bucket is over 2.5 ms away. Between 1.4 and 2.5 ms it slows a connection, to 52 MB/s at worst, by arithmetic.
+
+## What was not kept
+
+| option | verdict |
+| --- | --- |
+| [A kind of turn at the cores for small reads](trials/prompt-kind-of-turn.patch) | No gain showed, in the table above. It only adds a place to the rotation, so writes keep half of the turns. |
+| Strict precedence for small reads at the link | Not built. Their blocks' wait for it has a p99 of about 22 ms once large files give way. |
+| [Leave every stripe to recovery while the link has a backlog](trials/no-placing-on-a-full-link.patch) | It could not tell a burst from an overload. Recovery also sends such a stripe over the same link half a second later, unless it is held. |
+| [Waits of 5 ms keep a strain up](trials/strain-held-by-short-waits.patch) | It gave 135, 118 and 146 on seed 952, in one run on another machine with 1 % withheld. What it costs near the peak was not measured. |
+
+## What it costs, and what stands in the way
+
+- **A large file that is written during an overload is read from the bucket**, beyond its first 64 MB, until recovery has loaded it. The instances sent 2.8 to 3.8 GB in the runs above, against 3.5 to 4.8. Recovery costs more than a batch does, and how long it takes after a long overload was not measured.
+- **Small reads cannot go below about 135 ms at p99 while they spill**, since a block's segments take 128 ms at p99. Ten ranges are therefore only just within the bucket's 147. The run that missed had gateways with 7.4 of their 8 cores busy, and a twentieth withheld.
+- **The few large blocks that a gateway still takes wait for up to 0.8 s**, at p99.
+- **Uploads take 1.5 to 1.8 times as long as at the peak.** The first eight parts of a large file are still handed over and placed, because nothing tells them from a small file's.
+- In a slow motion of 8 or 16, a gateway takes its best rate for that of one core, and so spills a burst at half the size that a real one would. Both builds had that flaw.
