@@ -43,6 +43,12 @@ func TestAUserWhoIsPutBackRevivesNoExpiringKey(t *testing.T) {
 			time.Sleep(time.Second)
 			return s.sharing()
 		},
+		"at another gateway, while this one was paused": func(s *site, c client) client {
+			other := s.sharing()
+			other.readsUsers(onlyBob)
+			time.Sleep(5 * time.Second)
+			return c
+		},
 		"with a restart for each": func(s *site, _ client) client {
 			s.sharing(withoutAda)
 			time.Sleep(time.Second)

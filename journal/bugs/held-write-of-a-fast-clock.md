@@ -19,5 +19,7 @@ A prompt one is still compared with nothing, so no wrong clock holds up a right 
 
 **Cost.** A write by a fast clock reads the catalog once more. After it, a wrong clock that is less far ahead is refused that key, with the same access key, until it has passed that date or echoes the refusal.
 The same tester found that a lead of about a second was still cut off, so that two dates which differed by two counted as differing by one. Such a date is now recorded whole.
+That tester also filled the table with 640,000 dates of a clock that was 880 s ahead. Their slots' lowest dates were then taken for those of every key that a slot lacked, which refused other users' slow clocks, and hid later writes from an echo.
+Spilled dates are now cleared by the time of arrival, and looked for over 40 minutes. `TestASlotThatIsFullOfAFastClocksDatesStaysExactForOthers` holds that.
 
 **Tests.** `TestAFastClocksWriteIsNotedByItsArrivalAndByItsDate` in `catalog`, and `TestAHeldWriteOfAFastClockUndoesNoLaterCallOfThatClock`, `TestAHeldWriteOfAClockThatIsASecondAheadUndoesNoLaterCall` and `TestAnEchoOfAFastClocksWritePassesItAndNoLaterOne` in `internal/s3api` fail without the fix.

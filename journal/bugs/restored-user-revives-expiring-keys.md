@@ -6,7 +6,7 @@
 
 **Cause.** A token names its grantor by a fingerprint of the entry, and nothing recorded that the entry was once gone.
 
-**Fix.** A gateway notes when a grantor leaves its file, and refuses the keys that were issued before. It shares that in a note in the catalog, which a gateway reads before it serves, and whenever its file changes.
+**Fix.** A gateway notes when a grantor leaves its file, and refuses the keys that were issued before. It shares that in a note in the catalog, which a gateway reads before it serves, and then every 2 s. At first it read that only when its own file changed, and a tester paused one gateway while the entry was gone.
 An entry can also be removed across a restart. So the note names the grantors that have issued keys, and a gateway that has just read its file takes those for removed that the file lacks, as of that reading.
 
 | option that lost | why |

@@ -101,3 +101,26 @@ func TestAFastClocksWriteIsNotedByItsArrivalAndByItsDate(t *testing.T) {
 		t.Errorf("the table has %d: %v", dates, err)
 	}
 }
+
+func TestASlotThatIsFullOfAFastClocksDatesStaysExactForOthers(t *testing.T) {
+	const signer = uint64(7)
+	c, head := readyCatalog(t, memkv.New())
+	log := newChainOn(c, head)
+	for _, key := range catalog.KeysInTheDateSlotOf(signer, bucket, "k", 80) {
+		log.deleteSigned(key, catalog.Origin{Signer: ^signer, Signed: firstDate, Lead: 880}) // whose whole dates go into that slot
+	}
+	applied := 0
+	for _, want := range []uint64{0, firstDate + 3} {
+		if want != 0 {
+			log.deleteSigned("k", catalog.Origin{Signer: signer, Signed: want})
+		}
+		done, err := c.Apply(t.Context(), head, log.entries[applied:])
+		must(t, err)
+		head = done.Head
+		applied = len(log.entries)
+		dates, err := c.DatesSince(t.Context(), catalog.Origin{Signer: signer, Signed: firstDate - 870}, []catalog.Op{catalog.Delete{Bucket: bucket, Key: "k"}})
+		if err != nil || slices.Max(dates) != want {
+			t.Errorf("a slow clock finds the dates %d, want %d: %v", dates, want, err)
+		}
+	}
+}

@@ -198,7 +198,7 @@ func (s *state) noteOrigin(c preparedCommand) {
 		s.raiseRank(o.attemptPlace(), o.Attempt)
 	}
 	for _, d := range c.signed {
-		s.noteDate(d.place, d.date)
+		s.noteDate(d.place, d.date, o.Signed)
 	}
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	spillSpan = 512
 	spillLife = 20 * 60
+	// spillReach is more than two accepted dates can be apart. It bounds the spills that one name is looked for in.
+	spillReach = 2 * spillLife
 )
 
 // No slot's number begins with these bytes.
@@ -44,8 +46,8 @@ func splitFloor(slot []ranked) (floor uint64, dates []ranked) {
 	return slot[0].rank, slot[len(slot)-slotDepth:]
 }
 
-// noteDate is raiseRank for the table of dates.
-func (s *state) noteDate(p place, date uint64) {
+// noteDate is raiseRank for the table of dates. A fast clock's date lies ahead, so it is also given one that has been reached.
+func (s *state) noteDate(p place, date, reached uint64) {
 	floor, dates := splitFloor(s.slotOf(p))
 	if date <= p.rankIn(dates) {
 		return
@@ -54,7 +56,7 @@ func (s *state) noteDate(p place, date uint64) {
 	dates = append(dates, ranked{p.name, date})
 	slices.SortStableFunc(dates, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) }) // they do not come in order
 	if len(dates) > slotDepth {
-		s.spill(dates[0], s.clearSpills(min(date, dates[slotDepth/2].rank))) // a fast clock's date has not been reached
+		s.spill(dates[0], s.clearSpills(reached))
 		dates = dates[1:]
 	}
 	if len(dates) == slotDepth {
@@ -107,10 +109,11 @@ func (c *Catalog) datesFrom(ctx context.Context, places []place, from uint64) ([
 		floor, dates := splitFloor(slots[i])
 		found[i] = max(floor, p.rankIn(dates))
 		latest := p.latestPossibleIn(dates)
-		if latest >= from+spillLife {
-			found[i] = max(found[i], latest)
+		first := max(from, latest-min(latest, spillReach))
+		if first > from { // it is not looked for before that
+			found[i] = max(found[i], first)
 		}
-		for at := from; at <= latest && found[i] < latest; at += spillSpan - at%spillSpan {
+		for at := first; at <= latest && found[i] < latest; at += spillSpan - at%spillSpan {
 			spills = append(spills, p.spilledAround(at))
 			spilledFrom = append(spilledFrom, i)
 		}

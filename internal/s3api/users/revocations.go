@@ -28,6 +28,8 @@ const (
 
 	revocationsNote = "revocations\x00"
 	shareRetry      = 2 * time.Second
+	// recallEvery is how soon a gateway learns of a removal that its own file never showed.
+	recallEvery = 2 * time.Second
 )
 
 // Notes is the store's notes.
@@ -130,11 +132,14 @@ func (r *Revocations) Recall(ctx context.Context, read func(context.Context, ...
 	return err
 }
 
-// Share keeps the note up to date until ctx ends. It reads the note only after a change at this gateway.
+// Share keeps the note up to date until ctx ends. It writes the note only after a change at this gateway.
 func (r *Revocations) Share(ctx context.Context, notes Notes) error {
 	for {
 		select {
 		case <-r.changed:
+		case <-time.After(recallEvery):
+			_ = r.Recall(ctx, notes.Notes) // or else next time
+			continue
 		case <-ctx.Done():
 			return nil
 		}
