@@ -1,11 +1,13 @@
 package s3api_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 )
 
@@ -91,5 +93,19 @@ func TestNeitherAFileThatIsBehindNorABrokenOneEndsAKeyForGood(t *testing.T) {
 		for _, gateway := range []client{ahead, behind, s.sharing()} {
 			issued.at(gateway).do("GET /bkt", "").is("200")
 		}
+	})
+}
+
+func TestAGatewayThatHasNeverReadTheRemovalsAcceptsNoExpiringKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := withBucket(t, issuesKeys)
+		issued, revocations := c.assume(""), c.server.Users().Revocations
+		away := func(context.Context, ...string) (map[string]string, error) { return nil, object.ErrUnavailable }
+		_ = revocations.Recall(t.Context(), away)
+		issued.do("GET /bkt", "").is("503 ServiceUnavailable")
+		c.do("GET /bkt", "").is("200")
+		must(t, revocations.Recall(t.Context(), s.store.Notes))
+		_ = revocations.Recall(t.Context(), away)
+		issued.do("GET /bkt", "").is("200")
 	})
 }

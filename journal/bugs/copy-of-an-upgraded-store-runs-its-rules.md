@@ -16,4 +16,4 @@ Members that have notes refuse a bucket that lacks their entries, so what they a
 
 **Cost.** One GET when a member first leads. An upgrade that starts all members on empty disks pauses the rules, which `mayfly status` reports.
 
-**Tests.** `TestARollingUpgradeTellsAStoreFromItsCopy`, and `TestACopyOfAStoreThatOnlyAnEarlierReleaseHasOpenedPauses`. The latter was expected to fail, and now also makes the call that members without notes make.
+**Tests.** `TestARollingUpgradeTellsAStoreFromItsCopy`, and `TestACopyOfAStoreThatOnlyAnEarlierReleaseHasOpenedPauses`. The latter was expected to fail, and now also makes the call that members without notes make. The two tests in `test/site_test.go` show that real members make those calls.

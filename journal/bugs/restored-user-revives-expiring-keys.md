@@ -17,8 +17,8 @@ An entry can also be removed across a restart. So the note names the grantors th
 | record every grantor at a gateway's start | Each new store would commit something, though most entries never issue a key. |
 
 **What is left.** A removal is forgotten if its gateway dies before the bucket takes the note, and the entry is back when it restarts. So is one that a restore or a salvage takes away with the note.
-A gateway that starts while the catalog cannot answer honours such keys until it has read the note. A key that 62376a93 issued is not covered if its entry is removed and put back only across restarts.
+A key that 62376a93 issued is not covered if its entry is removed and put back only across restarts.
 
-**Cost.** One commit when a grantor first issues a key, and one for each removal. A token has about 14 more characters. A gateway that starts with an outdated file ends the keys that the missing users had issued until then.
+**Cost.** One commit when a grantor first issues a key, and one for each removal. A gateway that starts while the catalog cannot answer gives expiring keys 503 until it has read the note. A token has about 14 more characters. A gateway that starts with an outdated file ends the keys that the missing users had issued until then.
 
 **Tests.** `TestAUserWhoIsPutBackRevivesNoExpiringKey` fails without the fix, and `TestNeitherAFileThatIsBehindNorABrokenOneEndsAKeyForGood` holds the first two rows above.

@@ -93,6 +93,9 @@ func (c Caller) Claim(accessKey, token string, now time.Time) (_ Caller, known b
 	if !stands || c.rules.users.Revocations.RemovedSince(s.Grantor, s.IssuedAt()) {
 		return Caller{}, true, s3err.GetInvalidAccessKeyIdErr(accessKey)
 	}
+	if c.rules.users.Revocations.Unknown() {
+		return Caller{}, true, apierr.Unavailable()
+	}
 	c.User = from.User
 	c.Grantor = s.Grantor
 	c.Secret = s.SecretKey

@@ -28,6 +28,8 @@ const (
 
 	revocationsNote = "revocations\x00"
 	shareRetry      = 2 * time.Second
+	// firstRecallRetry is short, since no expiring key is accepted meanwhile.
+	firstRecallRetry = 50 * time.Millisecond
 	// recallEvery is how soon a gateway learns of a removal that its own file never showed.
 	recallEvery = 2 * time.Second
 )
@@ -56,6 +58,8 @@ type Revocations struct {
 	readAt time.Time
 	// compared is the readAt of the last file that the note has been brought in line with.
 	compared time.Time
+	// Whether a reading of the note has ever failed, and whether one has ever succeeded.
+	failed, recalled bool
 }
 
 func newRevocations(secret string) *Revocations {
@@ -129,11 +133,23 @@ func (r *Revocations) Recall(ctx context.Context, read func(context.Context, ...
 	if err == nil {
 		r.merge(texts[revocationsNote])
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failed = r.failed || err != nil
 	return err
+}
+
+// Unknown reports whether the gateway has started while the catalog could not answer, and has not read the note since.
+func (r *Revocations) Unknown() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.failed && !r.recalled
 }
 
 // Share keeps the note up to date until ctx ends. It writes the note only after a change at this gateway.
 func (r *Revocations) Share(ctx context.Context, notes Notes) error {
+	for r.Unknown() && r.Recall(ctx, notes.Notes) != nil && sleep.For(ctx, firstRecallRetry) {
+	}
 	for {
 		select {
 		case <-r.changed:
@@ -174,6 +190,7 @@ func (r *Revocations) merge(old string) (text string, readAt time.Time) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.recalled = true
 	for name, at := range noted.Removed {
 		r.known.Removed[name] = max(r.known.Removed[name], at)
 	}
