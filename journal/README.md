@@ -38,6 +38,7 @@ Read these in order, and the rest when you need them.
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | What does the whole peak wait for, and how far is it from the limit? |
 | [the-last-of-the-read-tail](the-last-of-the-read-tail.md) | Do fewer relays, or a second gateway for a slow block, shorten small reads? Where does each read goal stand? |
+| [what-the-socket-waits-for](what-the-socket-waits-for.md) | What do the slowest small blocks wait for after the gateway's socket, and does any of six cures help? |
 | [job-and-target](job-and-target.md) | What is the one number, and how could it be gamed? |
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
