@@ -2,10 +2,115 @@ Record
 
 # Where the time goes
 
-## The whole peak, before and after the changes to the tail
+## The whole peak, at e6179d92
 
-**The questions.** Have the changes since 5f9b1a43 moved the tail at the whole peak, and at four times each gateway's load? And was b37724ed's worse tail a regression from 62376a93, or its hosts?
-One machine holds a fifth of the peak, and single runs on different hosts cannot be compared. So the builds take turns on the same machines. The runs are under way.
+**The questions.** Have the changes since 5f9b1a43 moved the tail at the whole peak, and at four times each gateway's load? And was [b37724ed's worse tail](#the-whole-peak-at-b37724ed) a regression, or its hosts?
+One machine holds a fifth of the peak, and single runs on different hosts cannot be compared. So all builds were played on the same machines.
+
+**The answers.**
+
+- **At the peak nothing has moved.** Small reads have p99s of 75 to 94 ms, against 72 to 103 before. The goal is 55, and the limit 39. e6179d92 has no change to how small blocks travel. A trial of such changes cut the p50 by 3 ms and the p90 by 9, and did not show a better p99.
+- **At four times the load, the goal is met**: small reads have p99s of 96 to 137, under 200 and under the bucket's, where 5f9b1a43 has 192 to 373.
+- **No regression shows since the release 62376a93.** On the same machines and seed it had 121, 101 and 119, and 5f9b1a43 had 89, 72 and 86. One starved gateway is enough for that difference. b37724ed itself was not played again.
+- **Small uploads take 70 ms longer than in that release**, which is [the Create's trip to the bucket](what-the-create-costs.md).
+
+### Every run
+
+All ran on the same 115 virtual machines of 382 cores, slowed 16 times, with the lab of 5f9b1a43: 24 gateways with no cache, 48 agents and 5,000 instances. Each began with an empty store, and counted 15 s, where earlier tables have 18.
+Half of the files were old, and a storm killed 8 % of the instances. **Every byte was checked, and nothing failed in any run.** Sixteen of 131 machines were dropped before the first run, for being starved, and none after it. That helped little, since starvation moves from one machine to another within minutes.
+The processors are of several makes, and all traffic goes through tunnels.
+
+The runs are in the order in which they were played, so both of 5f9b1a43 came before both of e6179d92. Three figures are the p99s in ms of one stream, ten ranges and the CLI, on about 1,070, 305 and 29 reads each, so a large read's p99 is the slowest.
+*Calm* reads met no gateway, nor their own agent, with over 15 % withheld in that second. That count sees neither a relay's source nor the instances' machines.
+
+| build, seed | withheld of the median and the worst gateway; agent, % | 10 to 64 MB | their p50, p90 and calm p99 | to 512 MB | to 2 GB | small uploads, p50 and p99 | $ an hour |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5f9b1a43, 8211 | 5, 18; 4, 29 | 89, 72, 86 | 38, 56, 77 | 446, 327, 369 | 1,369, 750, 899 | 307, 423 | 94 |
+| 62376a93, 8211 | 5, 14; 5, 38 | 121, 101, 119 | 39, 59, 80 | 437, 307, 320 | 1,357, 820, 1,030 | 234, 383 | 95 |
+| 5f9b1a43, 8212 | 4, 24; 3, 28 | 93, 78, 103 | 38, 57, 73 | 391, 313, 400 | 985, 870, 818 | 309, 1,397 | 95 |
+| **e6179d92**, 8212 | 7, 29; 5, 24 | 94, 77, 93 | 38, 60, 76 | 440, 299, 368 | 1,149, 939, 839 | 303, 443 | 93 |
+| the trial, 8212 | 5, 20; 4, **54** | 89, 119, 116 | **35, 51**, 77 | 397, 482, 479 | 1,050, 915, 810 | 305, 456 | 93 |
+| **e6179d92**, 8211 | 4, 14; 3, 28 | 84, 75, 93 | 39, 58, 77 | 416, 332, 370 | 1,376, 877, 928 | 303, 426 | 94 |
+
+- **62376a93** had 25 of its 33 slowest small reads in one second, and 20 of them came from one gateway. Its calm reads have a p99 of 80, against 77 on the same seed.
+- **The slowest large reads of e6179d92 are slower in all six cells**, by 1 to 17 %. Each is a single read, and 62376a93 differs from 5f9b1a43 by as much. Their medians are 474 and 482, against 447 and 480. So a small loss is neither shown nor ruled out.
+- **The uploads' 1,397** came in the one run in which an object server's disk was full of work, at 98 %, and was late with 90 PUTs.
+- **The trial** is e6179d92 with four changes to small blocks: a home sends only one copy, their receive buffers have 2 MB, they go first at a gateway's cores, and gateways send with Reno. It took the place of a third run of 5f9b1a43.
+  Its p99s are worse, and 20 of its 32 slowest were on the agent of which 54 % was withheld. Without that machine's own reads, which is a choice made afterwards, its small reads take 35, 50 and 83 at p50, p90 and p99, against 38, 60 and 90.
+  No other run had so starved an agent, so it is not known whether the trial suffers more from one. The gateways' links carried 3 points more each way.
+
+### Where its time goes
+
+This is the run of e6179d92 with seed 8212, which read 24.0 GB/s and wrote 5.9. The columns are [those of the first table](#the-whole-peak-at-f7dd1c64): the middle tenth of the operations, the slowest 1 %, and the means that half, 90 % and all of the machines stayed within.
+
+| ms | 10 to 64 MB: typical | slowest | machines | to 512 MB: typical | slowest | machines | to 2 GB: typical | slowest | machines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **a read**, of so many | 3,156 | | | 905 | | | 88 | | |
+| lookup and plan | 2.0 | 5 | 2.5, 3.2, 3.4 | | | | | | |
+| waking instances | **21** | 17 | 13, 15, 16 | 18 | 6 | 18, 24, 25 | 74 | 25 | 37, 88, 164 |
+| transfer from them | 0.9 | 2 | 0.8, 1.4, 1.9 | 7 | 2 | 6, 9, 11 | 40 | 14 | 18, 46, 86 |
+| the bucket, or a spill to it | 0 | 9 | 0, 0, 1.6 | 0 | 0 | 0, 0, 1 | 0 | 0 | 0, 0, 2 |
+| a turn at the gateway's link | 1.9 | 2 | 1.9, 2.3, 3.0 | 3 | 8 | 4, 6, 8 | 27 | 115 | 22, 60, 88 |
+| from its socket to the agent | 7.4 | **43** | 11, 13, 15 | 19 | 123 | 22, 37, 67 | 79 | 192 | 58, 106, 194 |
+| a relay from another agent | 5.2 | **25** | 9, 12, 18 | **41** | **251** | 40, 60, 90 | 40 | 213 | 106, 306, 585 |
+| a turn at the reader's link | 0 | 0 | 0, 0, 0 | 20 | 60 | 27, 43, 61 | **228** | **591** | 182, 338, 449 |
+| the last byte | 38 | 104 | 39, 42, 48 | 108 | 449 | 123, 143, 195 | 489 | 1,150 | 517, 715, 839 |
+| its p50 and p99 | 38 | 90 | | 108 | 371 | | 482 | 1,149 | |
+| the limit | 28 | 39 | | 57 | 200 to 234 | | 283 | 683 to 776 | |
+| **over the limit** | 1.4 | **2.3** | | 1.9 | 1.7 | | 1.7 | 1.5 | |
+| **an upload**, of so many | 789 | | | 219 | | | 23 | | |
+| Create | **81** | 85 | 78, 82, 86 | 76 | 77 | 77, 86, 90 | 78 | 48 | 78, 93, 103 |
+| its parts | **137** | 288 | 151, 163, 172 | **343** | 842 | 391, 522, 691 | **1,397** | 2,724 | 1,445, 2,274, 2,724 |
+| Complete | **85** | 85 | 83, 86, 87 | 86 | 86 | 85, 90, 91 | 92 | 92 | 89, 98, 105 |
+| its p50 and p99 | 303 | 443 | | 506 | 995 | | 1,566 | 2,863 | |
+| the limit | 63 | 100 | | 111 | 239 | | 358 | 668 | |
+| **over the limit** | **4.8** | **4.4** | | **4.6** | **4.2** | | **4.4** | **4.3** | |
+| **8 or more machines on one file**, p50 and p99 | 60 files | | | 17 | | | 2 | | |
+| half had finished | 43 | 75 | | 115 | 339 | | 251 | 628 | |
+| 90 % had | 51 | 109 | | 139 | 451 | | 320 | 682 | |
+| the last had | 53 | 109 | | 144 | 451 | | 524 | 831 | |
+
+Of the 15 s that were offered, half of the machines had finished after 15.0 s, 90 % after 15.6, and the last after 17.2, which is as long as a large upload takes.
+
+**How the limits were counted.** A read's is that of a store that answers at once over the reader's link of 25 Gbit/s. A small one also waits for the tenth of 14 instances to wake, and for its column at 75 MB/s. An upload's is the writer's link and one trip to the bucket.
+The p99 limits of medium and large reads are this run's. The others are the first table's, whose traffic has the same sizes.
+
+| half of the nodes, 90 %, the most | cores computing | cores in the kernel | link in, % | link out, % | disk busy, % | waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 gateways, of 8 cores | 2.0, 2.3, 4.0 | 1.4, 1.8, 2.9 | 24, 26, 27 | 47, 49, 50 | 0 | A GET spends 45 % on its socket, 38 % on waking, 9 % on the transfer and 8 % in line for the link |
+| 48 agents | 0.4, 0.5, 0.7 | 0.8, 1.0, 1.2 | 16, 22, 24 | 8, 12, 13 | 0 | Blocks spend 47 % on gateways, 29 % on relays and 24 % in line for the link |
+| 28 machines of instances | 0.6, 0.7, 1.1 | 1.4, 1.9, 3.5 | 10, 12, 12 | 11, 13, 14 | 0 | For invocations |
+| 3 members | 1.3, 2.8, 2.8 | 0.9, 1.4, 1.4 | 0.2 | 0.3 | 0.4 | Create and Complete wait for the bucket |
+| 12 object servers, a stand-in | 0.5, 0.7, 1.3 | 1.6, 2.3, 2.4 | 16, 20, 21 | 3, 5, 5 | 4, 8, 12 | Their own delays, which imitate S3's |
+
+So machines mostly wait. **The hour costs $93**: instances 24, calls 12, PUTs 30, GETs 5, gateways 17 and the rest 5. A GB took 6.5 core-seconds. The old files had 47 GB. Instances sent 153 GB, and the bucket 18, which includes repairs.
+
+**Why the last were last.** Of the 32 slowest small reads, 20 waited mostly for a gateway's socket, 9 for a relay and 3 for the bucket. The first two are [waits for others](#what-a-block-waits-for-between-a-socket-and-its-agent), namely for large blocks on the same link.
+**A slower machine** adds to that: 26 of the 32 met a starved one, as did 45 % of all. Those have a p99 of 97, and the rest of 76. Eight came from the one gateway that left the roster for being starved.
+Of the 10 slowest medium reads, 7 waited mostly for a relay. The slowest large read had **more work**, and waited for its own link. The slowest uploads waited for their parts.
+
+### At four times each gateway's load
+
+Three gateways carried half of the peak for 7 s, with a storm and no old files, on 46 further machines of 146 cores. The builds took turns, and nothing failed or was refused.
+So short a run reads less than it is offered, because readers follow uploads by up to 5 s. A quicker build therefore also gets more to read.
+
+| build, seed | withheld of the worst gateway, and agent, % | GB/s read, written | links out, % | 10 to 64 MB | their p50 | to 512 MB | to 2 GB | small uploads, p50 and p99 | $ an hour |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5f9b1a43, 8221 | 2, 20 | 8.3, 2.6 | 98 | 192, 326, 373 | 112 | 1,571, 1,205, 1,079 | 3,215, 3,458, 3,162 | 820, 1,207 | 90 |
+| **e6179d92**, 8221 | 3, 26 | 9.9, 3.0 | 81 | **135, 96, 134** | 46 | 530, 489, 611 | 984, 984, 1,133 | 331, 486 | 67 |
+| 5f9b1a43, 8222 | 12, 34 | 8.8, 2.8 | 101 | 231, 336, 312 | 116 | 3,208, 1,704, 1,820 | 3,342, 3,236, 2,705 | 816, 1,335 | 92 |
+| **e6179d92**, 8222 | 6, 39 | 12.8, 3.1 | 83 | **132, 115, 137** | 48 | 787, 816, 655 | 1,483, 1,400, 1,073 | 341, 591 | 65 |
+| [the bare bucket](runs/baseline-results.md#the-whole-peak), at the peak | | | | 753, 147, 250 | | 5,478, 624, 992 | 20,254, 2,094, 3,336 | | |
+
+[Large files now give way](past-the-peak.md), so the links are no longer full. The bucket sends 64 to 73 % of what is read, against 54 to 64 %. Of the 17 slowest small reads, 15 waited mostly for a spill, of about 110 ms.
+Medium reads in ten ranges were slower than the bucket's on one seed of the two. These runs have no old files, so they do not show what the stripes that stay out of memory cost later readers.
+
+### What stands in the way now
+
+| goal | what stands in the way | the measurement |
+| --- | --- | --- |
+| Small reads with a p99 of 55 | Waking instances takes 40 ms at p99 by itself, which leaves 15 for the rest. A block shares its gateway's link equally with large ones, and one starved machine sets a file's time | Calm reads have a p99 of 73 to 80 in every run. A small block's socket takes 10, 25 and 51 ms at p50, p90 and p99, and [bare TCP on these machines](#what-a-block-waits-for-between-a-socket-and-its-agent) takes 12 at p99 with no load at all |
+| Uploads within twice the limit | Create, the parts and Complete each wait for the bucket, one after another | Create and Complete alone take 166 ms, which is 2.6 times a small upload's limit |
 
 ## What a block waits for between a socket and its agent
 
