@@ -171,6 +171,7 @@ Read these in order, and the rest when you need them.
 | [writes-wait-in-agents](writes-wait-in-agents.md) | How long does a write wait for a full gateway, and what still fails on full cores? |
 | [a-crowd-takes-turns](a-crowd-takes-turns.md) | How do 1,000 downloads on three cores leave room for the others? |
 | [cheaper-refusals](cheaper-refusals.md) | Why did a flood of small reads wait for its refusals? |
+| [a-megabyte-for-each-wait](a-megabyte-for-each-wait.md) | Why did a few large reads on a full core take four times as long as the rest? |
 | [overload](overload.md) | What does a full gateway refuse, and when? |
 | [slow-invocations](slow-invocations.md) | When does a read stop waiting for instances? |
 | [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |

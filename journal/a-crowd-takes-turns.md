@@ -25,7 +25,7 @@ The objects hold 2.1 GB, so with sharing two thirds of the bytes need only the l
 
 ## Figures
 
-The checker's run with the test's flags, on three cores of a machine whose other cores were busy, with at most 1.2 % withheld. From the fourth row on, two runs went side by side. Each figure is one run.
+The checker's run with the test's flags (the run with 861 was the test), on three cores of a machine whose other cores were busy, with at most 1.2 % withheld. From the fourth row on, two runs went side by side. Each figure is one run.
 
 | | the others' longest stall, s | clients that reached their stops |
 | --- | --- | --- |
@@ -43,6 +43,9 @@ The checker's run with the test's flags, on three cores of a machine whose other
 
 A room beyond the table loses, because a download that finds no frames fetches alone. Most of the stalls that were left came from the first 256 requests, which had passed freely. A threshold of 48 was not taken, since a few tasks of ten ranges reach it.
 The run with 516 was not traced.
+
+**The test itself** then ran twelve times on a machine of its own, two at a time and beside two other cases, with at most 0.2 % withheld. The others' longest stall was 0.8 to 1.9 s, and no request failed.
+Ten runs passed. In the machine's first two, only 801 and 642 clients reached their stops. The likely cause is that it had not touched its memory before, which is slow there: the clients' sockets alone take 2 GB.
 
 **With spare cores nothing is slower.** Closed loops read whole objects from instances through one agent for 4 s, on twenty cores, with at most 1 % withheld. Every byte was compared. The objects hold 1.6 GB, so more readers share more. Each cell is one run.
 

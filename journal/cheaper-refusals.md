@@ -23,11 +23,16 @@ The last three figures are those steps' shares in a profile before the change. T
 
 [An earlier try](bugs/full-cores-stall-requests.md) with five times the slack had not helped enough, before the entrance had places, and with a refusal at 190 µs.
 
+*A wrong guess:* [parking the idle connections](trials/park-above-16-mib.patch) should have left the collector next to nothing to walk. In two runs each, in turn, it served about 2,100 reads where 4,500 were served without it, and refusals were slower.
+
 | option, not built | why not |
 | --- | --- |
 | Hold each refusal for half a second, so that clients come back less often | It passes the test by making refusals slower. |
 | Refuse below net/http, by the connection's last user | It would halve the cost, but the access log would name a user who had not shown a signature. |
 
 ## What is left
+
+The test passed five runs of five by itself on six cores of a busy machine, with refusals within 0.14 to 0.42 s. Beside three other cases of the test, on a machine of 32 hyperthreads, it passed nine of twelve.
+In the three others the core answered under 7,000 requests a second, and the slowest refusal took 1.07 to 1.29 s.
 
 A refusal's write takes 13 % of the core, its read 7, net/http's parsing 8, the signature 10, and the access log and metrics 6. On a core that is a third slower the refusals alone would fill it again.

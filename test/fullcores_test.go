@@ -29,7 +29,7 @@ func TestNoRequestStallsOrFailsOnFullCores(t *testing.T) {
 			args := []string{"-c", *fewCores, filepath.Join(labtest.Bin(t), "mayfly"), "check", "--min-ops=100", "--up=--max-instances=20", "--out=" + t.TempDir()}
 			output, err := exec.CommandContext(t.Context(), "taskset", append(args, strings.Fields(flags)...)...).CombinedOutput()
 			stalled, failed := signsOfOverload(t, string(output))
-			if stalled == nil && failed == nil && err != nil {
+			if err != nil && (stalled == nil && failed == nil || name == "a crowd") {
 				t.Fatalf("%v: %s", err, output)
 			}
 			t.Logf("%s", output)
@@ -44,7 +44,7 @@ func signsOfOverload(t *testing.T, output string) (stalled, failed error) {
 	for line := range strings.Lines(output) {
 		names := func(rule validate.Rule) bool { return strings.Contains(line, string(rule)) }
 		switch {
-		case !strings.HasPrefix(line, "VIOLATED"), names(validate.RuleEvidence): // part of a crowd does not even get started
+		case !strings.HasPrefix(line, "VIOLATED"), names(validate.RuleEvidence):
 		case names(validate.RuleStall), names(validate.RuleSlowClients):
 			stalled = errors.New(strings.TrimSpace(line))
 		case names(validate.RuleReadsSucceed), names(validate.RuleWritesSucceed), names(validate.RuleNoHang):

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/payload"
@@ -81,13 +80,8 @@ func TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce(t *t
 			}
 			clients.Wait()
 			slowestServed, slowestRefused := slices.Max(append(served, 0)), slices.Max(append(refused, 0))
-			outcome := fmt.Errorf("%d were served within %v, and %d refused within %v", len(served), slowestServed, len(refused), slowestRefused)
-			t.Log(outcome)
-			switch {
-			case min(len(served), len(refused)) >= 50 && slowestServed <= 3*time.Second && slowestRefused <= time.Second:
-			case flood.size >= mb && !flood.writes:
-				knownissue.Allow(t, "bugs/full-cores-stall-requests.md", outcome)
-			default:
+			t.Logf("%d were served within %v, and %d refused within %v", len(served), slowestServed, len(refused), slowestRefused)
+			if min(len(served), len(refused)) < 50 || slowestServed > 3*time.Second || slowestRefused > time.Second {
 				t.Fail()
 			}
 		})

@@ -27,11 +27,16 @@ Both kinds also fail if the first rush, which is never refused, is still in line
 **Traced since.** [Much of the whole cluster's stalls was the lab's object server](../full-cores-traced.md), and the first rush now leaves the line. That entry also says what still fails.
 
 **Partly mended since.** [Requests now wait once, for a place](../places.md), and a gateway no longer reads refused bodies. "A fault" has passed four runs of five, "a storm" both of two, and the flood of large writes on one core all five. The floods of small writes and large reads pass more often than not.
-"A crowd" always stalls. [Later runs](../writes-wait-in-agents.md#a-crowd) trace that. In them the flood of small reads passed once and failed once, and that of large reads passed two runs of nine.
+"A crowd" always stalled. [Later runs](../writes-wait-in-agents.md#a-crowd) trace that. In them the flood of small reads passed once and failed once, and that of large reads passed two runs of nine.
+
+**Three more causes are mended.** [A crowd's short downloads take turns in their agent](../a-crowd-takes-turns.md), [the collector runs less often in a flood](../cheaper-refusals.md), and
+[a download in small steps waits in line once for each megabyte](../a-megabyte-for-each-wait.md). Those entries count the runs. "A crowd" and the flood of large reads are no longer expected to fail.
+"A fault" and "a storm" keep their marks, since their mean wait is still about a second: one of seven runs of "a fault" had two stalls, of up to 3.2 s, and the one run of "a storm" had none.
+A crowd of downloads of over 32 MiB is served as before, and no test has one.
 
 **What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
 
-**Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It would starve the tests beside it, so it runs only when asked:
+**Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail in "a fault" and "a storm". It would starve the tests beside it, so it runs only when asked:
 
     make full-cores
 

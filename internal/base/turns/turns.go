@@ -162,8 +162,17 @@ func (l *Line) Do(kind Work, bytes int, step func()) { l.DoFor(Shared(), kind, b
 
 // DoFor is Do for one user's work. Each user's steps of one kind run in order of arrival.
 func (l *Line) DoFor(user fair.User, kind Work, bytes int, step func()) {
+	l.do(user, kind, time.Time{}, bytes, step)
+}
+
+// GoOnFor is DoFor for a step that continues a turn which was cut short. It passes the user's steps that begin one.
+func (l *Line) GoOnFor(user fair.User, kind Work, bytes int, step func()) {
+	l.do(user, kind, time.Time{}.Add(-1), bytes, step)
+}
+
+func (l *Line) do(user fair.User, kind Work, due time.Time, bytes int, step func()) {
 	if l != nil && bytes >= leastBulk {
-		l.enter(nil, int(kind), user, time.Time{}, int64(bytes))
+		l.enter(nil, int(kind), user, due, int64(bytes))
 		defer l.Leave()
 	}
 	step()

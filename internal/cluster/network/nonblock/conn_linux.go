@@ -21,16 +21,22 @@ const maxVectors = 128
 // second, and a small upload would need a dozen. See journal/small-calls-first.md.
 const freeBytes = 256 << 10
 
+// turnBytes is how much a user's connection may send for one wait in line. Otherwise one that sends in small steps, because
+// its bytes are copied or its window is narrow, would wait forty times for a piece that others send in one turn.
+// See journal/a-megabyte-for-each-wait.md.
+const turnBytes = 1 << 20
+
 // Conn is a TCP connection whose reads and writes are not announced to the runtime.
 type Conn struct {
 	*net.TCPConn
-	raw    syscall.RawConn
-	cores  *turns.Line
-	writes turns.Work
-	sent   atomic.Int64 // bytes since any last arrived
-	user   atomic.Pointer[fair.User]
-	inLine atomic.Bool               // see AwaitsCores
-	sender atomic.Pointer[Stopwatch] // see ReadInTurns
+	raw      syscall.RawConn
+	cores    *turns.Line
+	writes   turns.Work
+	sent     atomic.Int64 // bytes since any last arrived
+	user     atomic.Pointer[fair.User]
+	inLine   atomic.Bool               // see AwaitsCores
+	sender   atomic.Pointer[Stopwatch] // see ReadInTurns
+	turnLeft int                       // of turnBytes. It belongs to whoever has the socket's lock for writing
 }
 
 // AwaitsCores reports whether a write is waiting for its turn, or having it, and so is not waiting for the peer.
@@ -138,11 +144,17 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 		r.errno = 0
 		c.inLine.Store(true)
 		defer c.inLine.Store(false)
-		cores.DoFor(*c.user.Load(), c.writes, size-r.n, func() {
+		user, do := *c.user.Load(), cores.GoOnFor
+		if c.turnLeft <= 0 || user == turns.Shared() {
+			do = cores.DoFor
+			c.turnLeft = turnBytes
+		}
+		do(user, c.writes, size-r.n, func() {
 			for len(*buffers) > 0 && r.errno == 0 {
 				var n int
 				n, r.errno = writeSome(fd, buffers)
 				r.n += n
+				c.turnLeft -= n
 			}
 		})
 		return r.errno != syscall.EAGAIN

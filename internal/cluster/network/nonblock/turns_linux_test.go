@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 )
 
@@ -97,5 +98,49 @@ func TestTheStartOfEachAnswerTakesNoTurn(t *testing.T) {
 		if _, err := io.CopyN(io.Discard, far, 200<<10); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestAUsersSmallWritesWaitInLineOnlyOnceForEachMegabyte(t *testing.T) {
+	plainNear, far := pair(t)
+	cores, user := &turns.Line{Width: 1}, fair.User{Name: "ada", Weight: 1}
+	near := Wrap(plainNear.(*Conn).TCPConn, cores)
+	Charge(near, user)
+	send := func(bytes int) {
+		written := make(chan struct{})
+		go func() {
+			defer close(written)
+			near.Write(make([]byte, bytes))
+		}()
+		io.CopyN(io.Discard, far, int64(bytes))
+		<-written
+	}
+	awaitLine := func(length int) {
+		for cores.Waiting(turns.Serving) < length {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	const block = 16 << 10
+	blockPasses := func() bool {
+		cores.Enter(0)
+		passed := make(chan bool, 1)
+		go cores.DoFor(user, turns.Serving, turnBytes, func() { passed <- cores.Waiting(turns.Serving) == 0 })
+		awaitLine(1)
+		go func() {
+			awaitLine(2)
+			cores.Leave()
+		}()
+		send(block)
+		return <-passed
+	}
+	send(freeBytes)
+	if !blockPasses() {
+		t.Error("a block waited in line although its connection's turn had not ended")
+	}
+	for sent := freeBytes + block; sent < turnBytes; sent += block {
+		send(block)
+	}
+	if blockPasses() {
+		t.Error("a block passed the line after its connection's turn had ended")
 	}
 }
