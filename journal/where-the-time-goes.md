@@ -35,7 +35,7 @@ The runs are in the order in which they were played, so both of 5f9b1a43 came be
 - **62376a93** had 25 of its 33 slowest small reads in one second, and 20 of them came from one gateway. Its calm reads have a p99 of 80, against 77 on the same seed.
 - **The slowest large reads of e6179d92 are slower in all six cells**, by 1 to 17 %. Each is a single read, and 62376a93 differs from 5f9b1a43 by as much. Their medians are 474 and 482, against 447 and 480. So a small loss is neither shown nor ruled out.
 - **The uploads' 1,397** came in the one run in which an object server's disk was full of work, at 98 %, and was late with 90 PUTs.
-- **The trial** is e6179d92 with four changes to small blocks: a home sends only one copy, their receive buffers have 2 MB, they go first at a gateway's cores, and gateways send with Reno. It took the place of a third run of 5f9b1a43.
+- **The trial**, which was not kept, is e6179d92 with [four changes to small blocks](what-the-socket-waits-for.md): a home sends only one copy, their receive buffers have 2 MB, they go first at a gateway's cores, and gateways send with Reno. It took the place of a third run of 5f9b1a43.
   Its p99s are worse, and 20 of its 32 slowest were on the agent of which 54 % was withheld. Without that machine's own reads, which is a choice made afterwards, its small reads take 35, 50 and 83 at p50, p90 and p99, against 38, 60 and 90.
   No other run had so starved an agent, so it is not known whether the trial suffers more from one. The gateways' links carried 3 points more each way.
 
