@@ -2638,7 +2638,7 @@ Two checks stand against their change: the promise to slow clocks is weaker than
 
 ## Ages have a field of their own, and three expected failures that needed another step
 
-**State:** awaiting a check.
+**State:** confirmed by a tester who did not make the changes, as was the move of the planted bug "a revoked key that goes on working". That check asked for a test with real members, which is now `test/site_test.go`.
 
 - `TestAnAgeCountsFromTheGatewaysTimeIfTheBucketsIsFarBehind` and `TestAnUploadIsAbortedOnlyOnceItIsOldByBothClocksOfItsGateway` read the age from `AgesFrom`, since [it has moved](bugs/small-lag-shortens-ages.md) out of `Completed` and the upload's id. Their demands are the same.
 - The pinned commands have `SetBucketIf` as their last, in place of `agedCopy`, which no release has sent. The bytes of all others are the same.
