@@ -3,7 +3,7 @@ Stands
 # Can an upload win back the trip of its Create?
 
 **No. With the Create's trip, an upload of 32 MB cannot take less than 259 ms in this design. It takes 296, and took 227 without that trip.**
-What lies between the first two is about twenty steps of 1 or 2 ms. Those that can be removed at no cost in fees give 1 to 2 %. One change was kept, which takes about 4 ms off a PUT or a part of over 10 MiB.
+What lies between the first two is about twenty steps of 1 or 2 ms. Those that can be removed at no cost in fees give 1 to 2 %. One change was kept, which takes about 2 ms off a PUT of over 10 MiB, and nothing off that upload.
 
 ## The problem
 
@@ -70,6 +70,21 @@ It costs no request, unless a sender that began fast stalls in one of those stri
 **The first version, which that table timed, failed a fault test.** With `TestABucketThatSlowsDownSuddenlyIsNotTakenForDead`, 0.69 and 0.65 of a slow bucket's bandwidth became objects, where 0.70 are promised.
 Forty new writes all sent the start of their first stripes, and most were then refused. Now the first of several stripes leaves early only while the gateway holds three stripes at most.
 The unchanged test then gave 0.84 to 0.86 in four runs, beside 0.83 to 0.86 for 5f9b1a43.
+
+**The final version gains about 2 ms, or 1 to 2 %, which is less than runs differ by.** These are means in ms of 5f9b1a43 without it and with it, on three fresh seeds, with `big.put` widened to 11 to 64 MB.
+They ran in turn on 32 threads that did nothing else, with under 0.1 % withheld, and two clusters at a time but for the pipelines. No operation failed, and PUTs changed by under 3 %, either way.
+
+| | operations in a run | without | with |
+| --- | --- | --- | --- |
+| a large PUT through an agent | 120 | 177.0, 149.4, 153.5 | 151.9, 150.0, 147.5 |
+| straight to a gateway | 120 | 166.8, 147.1, 148.6 | 147.9, 146.7, 146.6 |
+| *one stripe, so unchanged:* a PUT of 10 MB | 60 | 117, 118, 119 | 120, 120, 118 |
+| 32 MB by the CLI | 36 | 301, 301, 299 | 295, 300, 299 |
+| htslib | 36 | 779, 797, 797 | 783, 796, 790 |
+| *no clear change:* pipelines by s5cmd | 12 | 859, 828, 865 | 831, 867, 816 |
+
+The very first run was disturbed by something, so its difference is not the change's. Six more pairs of large PUTs ran side by side on a busy machine, and gained 0.7, 0.8, 1.4, 3.0, 3.1 and, in a disturbed one, 35 ms.
+So the change was quicker in eleven of twelve pairs. The 2 ms are the mean of the nine that differed by under 10.
 
 ## What lost
 
