@@ -179,3 +179,20 @@ func TestALinkedRenameWithoutAnIdKeepsItsVersion(t *testing.T) {
 	}
 	knownissue.Expect(t, "bugs/linked-rename-loses-its-version.md", failure)
 }
+
+// Another machine has removed the folder, which looked empty, and has written a file of its name.
+func TestNothingIsMadeInAFolderThatAFileHides(t *testing.T) {
+	tree := treeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		switch w.Header().Set("ETag", `"1"`); {
+		case r.URL.Query().Get("prefix") == "out":
+			fmt.Fprint(w, "<ListBucketResult><Contents><Key>out</Key></Contents></ListBucketResult>")
+		case r.Method == http.MethodGet:
+			fmt.Fprint(w, "<ListBucketResult/>")
+		}
+	})
+	var failure error
+	if _, err := tree.symlink(t.Context(), "out/result", "target"); err == nil {
+		failure = errors.New("out/result is made, although out is a file")
+	}
+	knownissue.Expect(t, "bugs/file-hides-a-later-close.md", failure)
+}

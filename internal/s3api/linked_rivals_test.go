@@ -24,8 +24,8 @@ type twinBucket struct {
 	listings  int
 	// listing, if set, answers a listing of uploads first, and reports whether it has.
 	listing func(http.ResponseWriter, *http.Request) bool
-	// breaks has the next GET break half way, and the second upload be completed then.
-	breaks bool
+	// breaks has the next GET break half way, and the second upload be completed then, unless it is abandoned.
+	breaks, abandoned bool
 }
 
 func newTwinBucket(t *testing.T, age time.Duration) *twinBucket {
@@ -45,7 +45,7 @@ func newTwinBucket(t *testing.T, age time.Duration) *twinBucket {
 		if r.Method == http.MethodGet && b.breaks {
 			body = io.NewSectionReader(strings.NewReader(b.first[:50_000]), 0, 100_000)
 			b.breaks = false
-			b.completed = true
+			b.completed = !b.abandoned
 		}
 		b.mu.Unlock()
 		w.Header().Set("ETag", `"0123456789abcdef0123456789abcdef-1"`)
@@ -104,6 +104,19 @@ func TestALinkedDownloadThatBeginsInItsObjectsSecondJoinsNoTwoVersions(t *testin
 		}
 	})
 	knownissue.Expect(t, "bugs/resumed-young-download-joins-twins.md", failure)
+}
+
+func TestALinkedDownloadIsResumedBesideAnAbandonedUploadOfItsKey(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		b := newTwinBucket(t, time.Hour)
+		b.change(func() { b.breaks, b.abandoned = true, true })
+		if got, err := io.ReadAll(b.open("GET /refs/k").Body); string(got) != b.first {
+			failure = fmt.Errorf("the download ends after %d bytes: %v", len(got), err)
+		}
+	})
+	knownissue.Expect(t, "bugs/abandoned-upload-breaks-a-linked-download.md", failure)
 }
 
 func TestAnUploadWithAnOpenRivalIsNotKept(t *testing.T) {

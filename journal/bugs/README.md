@@ -679,6 +679,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)
 - [Counts that a bug had spoilt stayed wrong, and `fsck` passed](counts-stay-wrong.md)
 - [A backup could copy rotten bytes, if its server repeated a checksum that it had stored](backup-trusts-a-stored-checksum.md)
+- [A close can succeed in a folder that a file hides](file-hides-a-later-close.md)
+- [An abandoned upload, or a late listing, keeps a linked download from resuming](abandoned-upload-breaks-a-linked-download.md)
 - [A backup's `"to"` failed `mayfly usage`, and a link's mistyped user got no warning](two-slips-in-settings.md)
 - [Four seconds of 500 broke a linked download](failed-gets-break-a-linked-download.md)
 - [Clients that hung up still raised `requests-failing`](hang-up-counts-as-a-failure.md)

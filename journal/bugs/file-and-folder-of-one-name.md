@@ -1,6 +1,6 @@
 # Two mounts could make a file and a folder of one name
 
-**State:** fixed. **Found by:** the mount's author, by reading.
+**State:** fixed, but for [a file that hides a new key's parent](file-hides-a-later-close.md). **Found by:** the mount's author, by reading.
 
 **How it showed.** One mount closed a new file while another made a folder of its name. Both succeeded, and the file hid the folder with all that was later written there.
 

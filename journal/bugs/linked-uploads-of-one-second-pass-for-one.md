@@ -18,6 +18,6 @@ A version with a rival is read from one GET, is never kept or resumed, and has a
 A link that may not list uploads gets the same answer to every request for both versions, and only their bytes differ. It would have to give up memory for all such objects, which most public data sets consist of, so that stays [a limit](../../docs/limits.md#linked-buckets).
 
 **Cost.** At each gateway, the first lookup of an upload in parts that is newer than its last listing takes two more trips, of which one is that listing. Later and older ones take none. Buckets with versions and immutable prefixes pay nothing.
-An object is not kept in memory while an upload of its key stays open that began within 2 s of it.
+An object is not kept in memory while an upload of its key stays open that began within 2 s of it, and [its downloads are not resumed](abandoned-upload-breaks-a-linked-download.md).
 
 **Tests.** In `internal/s3api`: `TestALinkedDownloadJoinsNoTwoUploadsOfOneSecond`, `TestAnUploadWithAnOpenRivalIsNotKept`, `TestAnAnswerIsNotClearedByALaterListing` and `TestOneListingServesAllOlderUploads`. The lab's object server has learnt the listing's first page.
