@@ -106,3 +106,4 @@ The window is not set if the bucket is over 2.5 ms away. Between 1.4 and 2.5 ms 
 - **The few large blocks that a gateway still takes wait for up to 0.8 s**, at p99.
 - **Uploads take 1.5 to 1.8 times as long as at the peak.** The first eight parts of a large file are still handed over and placed, because nothing tells them from a small file's.
 - In a slow motion of 8 or 16, a gateway takes its best rate for that of one core, and so spills a burst at half the size that a real one would. Both builds had that flaw.
+- **Loads between the peak and four times were not compared with 5f9b1a43.** At 2.5 times (`--share 0.208 --duration 8s`, seed 931), one run of the new build had 129, 100 and 132 for small reads, and 705, 556 and 491 for medium ones. Three fifths of the large blocks that no agent relayed were spilled.
