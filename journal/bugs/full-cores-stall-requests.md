@@ -31,7 +31,8 @@ Both kinds also fail if the first rush, which is never refused, is still in line
 
 **Three more causes are mended.** [A crowd's short downloads take turns in their agent](../a-crowd-takes-turns.md), [the collector runs less often in a flood](../cheaper-refusals.md), and
 [a download in small steps waits in line once for each megabyte](../a-megabyte-for-each-wait.md). Those entries count the runs. "A crowd" and the flood of large reads are no longer expected to fail.
-"A fault" and "a storm" keep their marks, since their mean wait is still about a second: one of seven runs of "a fault" had two stalls, of up to 3.2 s, and the one run of "a storm" had none.
+"A fault" and "a storm" keep their marks, since their mean wait is still about a second: one of eight runs of "a fault" had two stalls, of up to 3.2 s, and the two runs of "a storm" had none.
+The one whole run of `make full-cores` since then passed all seven cases, with no skip.
 A crowd of downloads of over 32 MiB is served as before, and no test has one.
 
 **What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
