@@ -2,12 +2,17 @@ package s3api_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 )
 
@@ -24,6 +29,12 @@ func (s *site) sharing(adjust ...func(*s3api.Config)) client {
 
 func (c client) readsUsers(text string) {
 	c.server.Users().Update([]byte(text), nil, time.Now())
+}
+
+func (c client) removesAdaForASecond() {
+	c.readsUsers(onlyBob)
+	time.Sleep(time.Second)
+	c.readsUsers(adaAndBob)
 }
 
 const (
@@ -70,6 +81,31 @@ func TestAUserWhoIsPutBackRevivesNoExpiringKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAUserWhoIsPutBackRevivesNoWriteOfAnExpiringKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := withBucket(t)
+		ada := s.sharing()
+		ada.assume("").doLate("PUT /bkt/k", "x", ada.removesAdaForASecond).is("503 ServiceUnavailable")
+		ada.do("GET /bkt/k", "").is("404 NoSuchKey")
+		ada.assume("").do("PUT /bkt/k", "x").is("200")
+	})
+}
+
+func TestAUserWhoIsPutBackRevivesNoDownloadOfAnExpiringKey(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := withBucket(t)
+		ada := s.sharing(servesAgents)
+		ada.do("PUT /bkt/k", strings.Repeat("x", 100_000)).is("200")
+		ticket := ada.assume("").do("GET /bkt/k", "", protocol.HolderHeader+": bob").is("200").header.Get(protocol.TicketHeader)
+		ada.removesAdaForASecond()
+		if got := ada.as("bob").do("POST "+protocol.ResumePath, ticket, fromTheStart); got.status != http.StatusForbidden {
+			failure = fmt.Errorf("the revoked key's ticket got %d", got.status)
+		}
+	})
+	knownissue.Expect(t, "bugs/restored-user-revives-a-download.md", failure)
 }
 
 func TestNeitherAFileThatIsBehindNorABrokenOneEndsAKeyForGood(t *testing.T) {

@@ -692,6 +692,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [If a gateway started while the bucket's clock was minutes ahead, `aws s3 sync` could skip an edit](start-in-a-leap-hides-edits.md)
 - [Two `mayfly expire` commands at once could lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
 - [`mayfly expire` previewed an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)
+- [Putting a removed entry back revives the downloads that its expiring keys had begun](restored-user-revives-a-download.md)
 - [Putting a removed entry back into the users file revived the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
 - [The admin port did not limit guesses at its password](logins-are-not-rate-limited.md)
 - [A host could join a gateway under another host's id](host-joins-under-anothers-id.md)

@@ -20,6 +20,9 @@ func (c *Caller) KeepsRights(agent string, buckets ...string) bool {
 	if c.Session != nil && !time.Now().Before(c.renewedSession(agent).EndUnder(int64(keys.Grantor(c.Grantor).Role.MaxSeconds))) {
 		return false
 	}
+	if c.Session != nil && c.rules.users.Revocations.RemovedSince(c.Grantor, c.Session.IssuedAt()) {
+		return false
+	}
 	then := c.Keys.Grantor(c.Grantor)
 	for _, bucket := range buckets {
 		now, upheld := keys.Upholds(users.Reliance{
