@@ -45,3 +45,10 @@ None of these has a reproduction yet.
 - Reads once waited 31 to 37 s for a byte, at small gateways under a storm and a throttled bucket.
 - Slow downloads of a deleted key broke in every run of the recorder, up to 27 of 96, and [were excused](../runs/promises-under-load.md).
 - A mount's call hung for 100 s, and a Complete got 503 when listings took 4 s.
+
+## Two tests on the real clock
+
+Each failed once at 44859b17 or just before, at a load average of 25 to 60 on six cores. Neither was traced, and both passed in the suite at e6179d92.
+
+- `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` got SlowDown after 32 s.
+- `TestTheFirstReadOfALinkedKeyMakesNoHEAD` saw two GETs for a range of three bytes, under the race detector.
