@@ -75,20 +75,22 @@ A fifth of the peak for 7 s, slowed four times on 32 cores. Here the wide socket
 
 Slowed eight times, `one` took the tenth from 54 to 46 in seed 941, beside `reno` and `first`. By itself, in seed 961, it went from 44 to 46.
 
-These played the same traffic again and again on one cluster. A cell has the small reads' tenth, and the withheld share in brackets. The last row is an eighth of the peak on 20 cores, which were full for 11 % of the time.
+These played the same traffic again and again on one cluster. A cell has the small reads' tenth, and the withheld share in brackets. Seed 991 is an eighth of the peak on 20 cores, which were full for 11 % of the time.
 
 | seed | in turn |
 | --- | --- |
 | 982 | none 106 (16); `reno`, `wide` 58 (1); none 85 (7); those and `one`, `first` 68 (7); `one`, `first` 80 (4) |
 | 983 | none 62 (2); `reno`, `one` 83 (5); `wide`, `first` 71 (10); `reno`, `first` 63 (3); `wide`, `one` 68 (8) |
 | 991 | `wide` 85 (0); none 73 (0); none 95 (0); `wide` 99 (0) |
+| 994 | `wide` 88 (0); none 78 (0); `wide` 76 (1); none 67 (0) |
+| 995 | none 59 (0); `wide` 57 (0); none 55 (0); `wide` 62 (0) |
 
 On separate machines, `reno`, `first` and `wide` cut a block's time in the socket from 13, 29 and 52 ms to 9.5, 24 and 40, in a run that had no storm. `steps` added nothing, and CUBIC by itself gained nothing.
 With `one` as well, the whole peak's small reads had a p50, p90 and p99 of 35, 51 and 107, against 38, 60 and 90. One agent had 54 % withheld in that run, and 20 of the 32 slowest reads. Gateways' links were 50 % full, against 47.
 
 **Why none is taken.**
 
-- `wide` is the likeliest gain, of a tenth or so, and **the one to try next**. But its only run by itself showed none, and with 4 MB it doubled the drops and raised the medium p99. It needs three seeds by itself on calm, separate machines.
+- `wide` seemed the likeliest gain. But **by itself it lost in all three calm seeds**, with a mean tenth of 78 against 71. With 4 MB it also doubled the drops. Only separate machines, whose cores do not fill, could still speak for it.
 - `one` ties where the hosts were equally calm, and makes more readers depend on another agent, which may be starved.
 - `reno` and `first` are within what the withheld share explains. In real time, `reno` raised the medium mean from 444 to 522. `first` would also let one user's small reads pass another's uploads.
 - `steps` cost medium reads a seventh.
@@ -119,3 +121,4 @@ It is not taken, since it would help only for the 3 s until [that gateway leaves
 | Never above the bucket's, with 15 % withheld | All of the lab's machines lose their cores at once, and the bucket's figures are of a calm host | With 12 and 21 % withheld the p99s were 150 and 410, and every phase grew |
 
 **Wrong guesses:** that the first run's empty sockets proved the gateway's line for its cores to be the cause everywhere, when that run was the starved one. And that 63 ms in its repeat was the cures' gain over 143, when the host had become calm.
+And that `wide` gained a tenth, which mixed runs seemed to show once their withheld shares were allowed for.
