@@ -105,6 +105,21 @@ So short a run reads less than it is offered, because readers follow uploads by 
 [Large files now give way](past-the-peak.md), so the links are no longer full. The bucket sends 64 to 73 % of what is read, against 54 to 64 %. Of the 17 slowest small reads, 15 waited mostly for a spill, of about 110 ms.
 Medium reads in ten ranges were slower than the bucket's on one seed of the two. These runs have no old files, so they do not show what the stripes that stay out of memory cost later readers.
 
+### A fifth on one machine, at 9b9b5861
+
+That build also has [a megabyte for each wait at the cores](a-megabyte-for-each-wait.md), which the runs above lack. It ran in turn with 5f9b1a43 on 32 quiet cores, by `journal/trials/figures.sh fifth SEED`. Nothing failed.
+
+| seed | build | withheld, % | 10 to 64 MB | to 512 MB | to 2 GB | $ an hour |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1131 | 5f9b1a43, the machine's first run | 0.3 | 125, 86, 130 | 245, 195, 256 | 450, 226, 311 | 94 |
+| | 9b9b5861 | 0.2 | 80, 64, 85 | 243, 196, 230 | 318, 230, 292 | 93 |
+| 1132 | 5f9b1a43 | 0.2 | 74, 67, 73 | 240, 232, 262 | 889, 762, 755 | 91 |
+| | 9b9b5861 | 0.2 | 112, 61, 72 | 263, 242, 238 | 714, 587, 584 | 90 |
+| 1133 | 5f9b1a43 | 0.1 | 64, 58, 63 | 300, 296, 346 | 451, 279, 442 | 93 |
+| | 9b9b5861 | 0.5 | 64, 54, 62 | 282, 293, 323 | 445, 306, 444 | 93 |
+
+So nothing has moved here either, and large reads are no slower.
+
 ### What stands in the way now
 
 | goal | what stands in the way | the measurement |
